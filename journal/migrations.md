@@ -24,9 +24,11 @@ is followed by a start. Three rules make that safe.
 
 **Usage in local files.** 0.4.0 counted each token in its coordinator's data directory before it sent it, and that coordinator can
 start days after the others. The import therefore runs at each start that finds the files, on the new format. They hold a request's
-totals, so it adds the difference to the request's `charged_usage`, and a repeated import adds nothing. It replaces the ledger's head
-with a new commit id. Keeping the id was the first plan, but a ledger whose answer was lost would take that head for its own commit,
-and overwrite the imported usage from memory.
+totals, so it adds the difference to the request's `charged_usage`, and a repeated import adds nothing.
+
+The first version replaced the ledger's head by compare-and-swap, which makes the ledger load the store again. Beside eight clients it did not
+win once in 60 s, because a busy ledger commits without a pause. It now takes the ledger's claim, which nothing else rewrites, under a lease of its
+own. That costs one failover of the ledger for each upgraded coordinator.
 
 **What is not converted.**
 

@@ -1,8 +1,11 @@
 """Writes requests in the formats of releases up to 0.4.0."""
 
 import json
+from zlib import crc32
 
 import msgspec
+
+from layerpool.migrations import local_usage
 
 KEY_ID = "key-1"
 
@@ -38,3 +41,20 @@ def create_counts(token_count, **fields):
 
 def create_run(start, end, **fields):
     return {"first_token_index": start, "token_ids": [*range(start, end)]} | fields
+
+
+def write_usage_files(directory, snapshot_counts, log_counts):
+    """The counts are of output tokens, by request id and day index."""
+
+    def create_updates(counts):
+        return [
+            {"request_id": request_id, "days": {day: {"totals": {"completion_token_count": count}}}}
+            for (request_id, day), count in counts.items()
+        ]
+
+    snapshot = {"log_offset": 0, "updates": create_updates(snapshot_counts)}
+    (directory / local_usage.SNAPSHOT_FILE_NAME).write_text(json.dumps(snapshot))
+    content = json.dumps([0, create_updates(log_counts)]).encode()
+    line = b"\n%08x %b\n" % (crc32(content), content)
+    torn_line = line.replace(b'count": ', b'count": 9')
+    (directory / local_usage.LOG_FILE_NAME).write_bytes(line + torn_line + b" " * 100)

@@ -1,5 +1,8 @@
 """Pools that earlier releases stored open whole, and their requests resume with the same tokens."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.coordinator.command_pool import CommandPool, read_events
@@ -8,6 +11,7 @@ from tests.upgrade.stored_pool import (
     check_responses,
     check_streams,
     extract_fixture,
+    list_keys,
     start_stored_coordinators,
     start_stored_workers,
     wait_for_key_listing,
@@ -53,6 +57,46 @@ def test_stored_workers_confirm_their_stored_pool(tmp_path, release):
         pool.wait_for_log("c0", "layerpool confirm")
         pool.send_request("/v1/models", expected["keys"]["user"], expected_status=503)
         start_stored_workers(pool, expected)
+
+
+def test_coordinator_that_starts_late_adds_its_usage_beside_a_busy_ledger(tmp_path):
+    """Only the files of c2 have the last tokens of the key `limited`."""
+    with CommandPool(tmp_path) as pool, ThreadPoolExecutor() as executor:
+        expected = extract_fixture(pool, "etcd", "0.4.0")
+        usage_files = {path: path.read_bytes() for path in tmp_path.glob("c2/*usage*")}
+        for path in usage_files:
+            path.unlink()
+        start_stored_coordinators(pool, expected, is_restored=False)
+        start_stored_workers(pool, expected)
+        pool.wait_for_status(expected["access"]["admin_key"], index=2)
+        pool.kill_nodes("c2")
+        for path, content in usage_files.items():
+            path.write_bytes(content)
+        pool.wait_for_status(expected["access"]["admin_key"])
+        keys = {item["name"]: item for item in list_keys(pool, expected)["keys"]}
+        [limited] = [x for x in expected["key_listing"]["keys"] if x["name"] == "limited"]
+        assert keys["limited"]["completion_token_count"] < limited["completion_token_count"]
+        is_imported = threading.Event()
+
+        def send_requests():
+            request_count, body = 0, {"prompt": [5, 6], "max_tokens": 3, "ignore_eos": True}
+            while not is_imported.is_set():
+                with pool.open_request("/v1/completions", key, body) as response:
+                    request_count += response.status == 200
+            return request_count
+
+        key = expected["access"]["api_key"]
+        clients = [executor.submit(send_requests) for _ in range(8)]
+        try:
+            pool.start_coordinator(2, tmp_path / "model")
+            pool.wait_until(lambda: not any(path.exists() for path in usage_files))
+        finally:
+            is_imported.set()
+        request_count = sum(client.result() for client in clients)
+        assert request_count > 0
+        counts = {"request_count": request_count, "completion_token_count": 3 * request_count}
+        listing = {"keys": [limited, {"id": keys["default"]["id"], **counts}]}
+        wait_for_key_listing(pool, expected, listing)
 
 
 def test_stored_schema_bound_answers_are_unchanged(tmp_path):

@@ -1,15 +1,12 @@
 """Single cases of the move of old requests and local usage files into the ledger's keys."""
 
-import json
-from zlib import crc32
-
 import msgspec
 import pytest
 
+from layerpool.coordinator.control_state import LEDGER_KEY
 from layerpool.gateway.openai.answer_parser import AnswerParser
 from layerpool.gateway.requests.records import RequestRecord
 from layerpool.ledger import layout
-from layerpool.migrations import local_usage
 from layerpool.migrations.local_usage import import_local_usage
 from layerpool.migrations.requests import UNKNOWN_TOKENIZER_DIGEST
 from layerpool.migrations.runner import migrate_store
@@ -21,6 +18,7 @@ from tests.upgrade.old_requests import (
     create_run,
     write_policy,
     write_request,
+    write_usage_files,
 )
 
 DAY_INDEX = 20_000
@@ -141,23 +139,6 @@ async def test_old_answer_syntaxes_find_the_same_calls(store):
         assert len(parser.calls) == call_count
 
 
-def write_usage_files(directory, snapshot_counts, log_counts):
-    """The counts are of output tokens, by request id and day index."""
-
-    def create_updates(counts):
-        return [
-            {"request_id": request_id, "days": {day: {"totals": {"completion_token_count": count}}}}
-            for (request_id, day), count in counts.items()
-        ]
-
-    snapshot = {"log_offset": 0, "updates": create_updates(snapshot_counts)}
-    (directory / local_usage.SNAPSHOT_FILE_NAME).write_text(json.dumps(snapshot))
-    content = json.dumps([0, create_updates(log_counts)]).encode()
-    line = b"\n%08x %b\n" % (crc32(content), content)
-    torn_line = line.replace(b'count": ', b'count": 9')
-    (directory / local_usage.LOG_FILE_NAME).write_bytes(line + torn_line + b" " * 100)
-
-
 async def read_output_counts(store):
     entries = await store.get_prefix("usage/") | await store.get_prefix("daily-usage/")
     return [layout.decode_usage(entry.value).completion_token_count for entry in entries.values()]
@@ -182,22 +163,20 @@ async def test_local_usage_is_charged_once_and_on_its_days(store, tmp_path):
     assert (state.charged_usage, [*state.lost_grants.values()]) == (Usage(1, 3, 0, 17), [17])
 
 
-async def test_local_usage_does_not_overwrite_a_commit_of_the_ledger(store, tmp_path, monkeypatch):
+async def test_import_that_has_lost_its_claim_overwrites_nothing(store, tmp_path, monkeypatch):
     await write_request(store, "cmpl-1", counts=create_counts(10))
     await migrate_store(store, "")
     write_usage_files(tmp_path, {("cmpl-1", DAY_INDEX): 12}, {})
-    head = layout.Head(commit_id="ledger", uptime_s=7.0)
+    commit, usage_key = store.commit, f"usage/{KEY_ID}"
 
-    async def commit_after_the_ledger(*arguments):
-        monkeypatch.undo()
-        usage = layout.encode_usage(Usage(completion_token_count=1000))
-        await store.commit(
-            {layout.HEAD_KEY: msgspec.msgpack.encode(head), f"usage/{KEY_ID}": usage}
-        )
-        return await store.commit(*arguments)
+    async def commit_after_a_new_ledger(puts, *arguments):
+        if usage_key in puts:
+            monkeypatch.undo()
+            usage = layout.encode_usage(Usage(completion_token_count=1000))
+            await commit({LEDGER_KEY: b"c1 1", usage_key: usage})
+        return await commit(puts, *arguments)
 
-    monkeypatch.setattr(store, "commit", commit_after_the_ledger)
+    monkeypatch.setattr(store, "commit", commit_after_a_new_ledger)
     await import_local_usage(store, tmp_path)
     assert await read_output_counts(store) == [1002, 2]
-    new_head = msgspec.msgpack.decode((await store.get(layout.HEAD_KEY)).value, type=layout.Head)
-    assert new_head.uptime_s == head.uptime_s and new_head.commit_id != head.commit_id
+    assert await store.get(LEDGER_KEY) is None

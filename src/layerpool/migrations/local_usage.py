@@ -1,8 +1,8 @@
 """Charges the tokens that release 0.4.0 counted only in a coordinator's own files.
 
-That coordinator may start long after the ledger. Each commit therefore replaces the ledger's head,
-which makes the ledger load the store again. The files hold each request's totals, so a repeated
-import adds nothing.
+That coordinator may start long after the ledger, which holds usage in memory. The import therefore
+takes the ledger's claim for a moment, and the next ledger loads the result. The files hold each
+request's totals, so a repeated import adds nothing.
 """
 
 from __future__ import annotations
@@ -17,17 +17,19 @@ from zlib import crc32
 import msgspec
 from msgspec.structs import asdict, replace
 
-from layerpool.environment import get_random
 from layerpool.ledger import layout
 from layerpool.migrations.requests import LOST_GRANT_NAME
 from layerpool.protocol.ledger import FINAL_PHASES, RequestState, Usage
-from layerpool.store.interface import Store
+from layerpool.store.interface import Entry, Store
 from layerpool.store.validation import MAX_OPERATION_COUNT
 
 SNAPSHOT_FILE_NAME = "unsaved-usage.v1.json"
 LOG_FILE_NAME = "usage-log.v1.txt"
 SENT_COUNTS_FILE_NAME = "sent-counts.v1.txt"  # the other two files have each of its tokens
-CONFLICT_DELAY_S = 0.05
+LEDGER_CLAIM_KEY = "control/ledger"
+CLAIM_VALUE = b" migration"  # no coordinator has an empty name
+LEASE_TTL_S = 3
+CONFLICT_DELAY_S = 0.1
 
 DailyTotals = dict[int, Counter[str]]
 """By day index: a request's counts from its start until the end of that day."""
@@ -52,9 +54,8 @@ async def import_local_usage(store: Store, data_directory: Path) -> None:
     """The store must have the current schema. Raises `StoreUnavailableError`."""
     try:
         totals = await asyncio.to_thread(_read_totals, data_directory)
-        for batch in _split_requests(totals):
-            while not await _try_charge_requests(store, batch):
-                await asyncio.sleep(CONFLICT_DELAY_S)
+        while totals and not await _try_import_totals(store, totals):
+            await asyncio.sleep(CONFLICT_DELAY_S)
         for name in (SNAPSHOT_FILE_NAME, LOG_FILE_NAME, SENT_COUNTS_FILE_NAME):
             (data_directory / name).unlink(missing_ok=True)
     except OSError as error:
@@ -81,16 +82,35 @@ def _read_totals(data_directory: Path) -> dict[str, DailyTotals]:
 
 
 def _split_requests(totals: dict[str, DailyTotals]) -> Iterator[dict[str, DailyTotals]]:
-    """A request writes its state, its key's total and its days, and a commit also the head."""
-    request_count = (MAX_OPERATION_COUNT - 1) // (2 + max(map(len, totals.values()), default=0))
+    """A request writes its state, its key's total and its days."""
+    request_count = MAX_OPERATION_COUNT // (2 + max(map(len, totals.values()), default=0))
     items = list(totals.items())
     for start in range(0, len(items), request_count):
         yield dict(items[start : start + request_count])
 
 
-async def _try_charge_requests(store: Store, totals: dict[str, DailyTotals]) -> bool:
-    """Return False if the ledger has written meanwhile."""
-    head_entry = await store.get(layout.HEAD_KEY)
+async def _try_import_totals(store: Store, totals: dict[str, DailyTotals]) -> bool:
+    """Return False while another import has the claim, or if this one has lost it."""
+    entry = await store.get(LEDGER_CLAIM_KEY) or Entry(b"", 0)
+    if entry.value == CLAIM_VALUE:
+        return False
+    lease_id = await store.grant_lease(LEASE_TTL_S)
+    condition = {LEDGER_CLAIM_KEY: entry.revision}
+    if not (
+        revision := await store.commit({LEDGER_CLAIM_KEY: CLAIM_VALUE}, (), condition, lease_id)
+    ):
+        return False
+    for batch in _split_requests(totals):
+        await store.renew_lease(lease_id)
+        if not await _try_charge_requests(store, batch, revision):
+            return False
+    await store.revoke_lease(lease_id)
+    return True
+
+
+async def _try_charge_requests(
+    store: Store, totals: dict[str, DailyTotals], claim_revision: int
+) -> bool:
     prefixes = (layout.ACTIVE_PREFIX, layout.INACTIVE_PREFIX)
     state_keys = [(prefix + request_id, request_id) for request_id in totals for prefix in prefixes]
     entries = await asyncio.gather(*(store.get(key) for key, _ in state_keys))
@@ -110,13 +130,7 @@ async def _try_charge_requests(store: Store, totals: dict[str, DailyTotals]) -> 
     for (key, counts), entry in zip(increments.items(), entries, strict=True):
         counts.update(asdict(layout.decode_usage(entry.value) if entry else Usage()))
         puts[key] = layout.encode_usage(Usage(**counts))
-    if not puts:  # unless the ledger has moved a state to the other prefix between two reads
-        return await store.get(layout.HEAD_KEY) == head_entry
-    head = msgspec.msgpack.decode(head_entry.value, type=layout.Head) if head_entry else None
-    head = replace(head or layout.Head(), commit_id=get_random().randbytes(8).hex())
-    puts[layout.HEAD_KEY] = msgspec.msgpack.encode(head)
-    condition = {layout.HEAD_KEY: head_entry.revision if head_entry else 0}
-    return bool(await store.commit(puts, (), condition))
+    return bool(await store.commit(puts, (), {LEDGER_CLAIM_KEY: claim_revision}))
 
 
 def _charge_totals(state: RequestState, totals: Counter[str]) -> tuple[RequestState, Counter[str]]:
