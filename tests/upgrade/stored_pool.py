@@ -52,15 +52,14 @@ def group_choices(choices):
 
 
 def start_stored_coordinators(pool, expected, is_restored):
+    has_generation = "confirm" in pool.run_command("--help")  # `write_fixtures` runs a release
     if is_restored:
         shutil.rmtree(pool.directory / "c0")
-        backup_path = pool.directory / "pool.backup"
-        pool.run_command(
-            "restore", "--replace", backup_path, "--data-directory", pool.directory / "c0"
-        )
+        options = ["--data-directory", pool.directory / "c0", *["--replace"] * has_generation]
+        pool.run_command("restore", pool.directory / "pool.backup", *options)
     for index in range(1 if is_restored else len(expected["ports"])):
         pool.start_coordinator(index, pool.directory / "model")
-    if is_restored or len(expected["ports"]) == 1:  # the workers would resume unfinished requests
+    if has_generation and (is_restored or len(expected["ports"]) == 1):  # no worker runs yet
         pool.wait_for_log("c0", "layerpool confirm")
         pool.run_command("confirm", "--data-directory", pool.directory / "c0")
     pool.wait_for_status(expected["access"]["admin_key"], lambda status: True)
