@@ -46,7 +46,7 @@ rounds; repeated runs differ by up to 7 points. 360M and 135M are SmolLM2 sizes.
 
 **Wrong guess.** After E, the AVX2 cost looked inherent: a sixth vector operation after five. The disassembly showed 20 spills in a block of
 two rows, without the checksum too, because GCC reassociates the products. F removes them. It is a gain of its own, which 0.4.0 could have
-had: the checksum alone still costs those kernels about 10% at one or two rows.
+had. Without it, the checksum costs those kernels 6 to 17% at one or two rows.
 
 The result, with the median and range of three runs:
 
@@ -85,3 +85,7 @@ An older synthetic manifest has its first layer derived and hashed, which verifi
 ## Not done
 
 Cache entries have no checksum. Attention reads all of them for each token, so the same design would work, but each entry, push and pull would change its format.
+
+## Other costs
+
+The tiles with and without a checksum are separate code. Compiling the five x86-64 variants took 111 s of CPU time instead of 81 s, in one run on a busy machine.
