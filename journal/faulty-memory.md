@@ -82,6 +82,9 @@ Recomputing the digest would not have found the reported flip: a synthetic model
 the digest would change every pool's model. So each backend derives all dependent fields again, and new files have a `checksum` of all keys.
 An older synthetic manifest has its first layer derived and hashed, which verifies the seed. The tests flip every bit of three manifests, in both forms.
 
+**Failure.** The first version also derived a synthetic model's context length, so workers exited under `--max-context-tokens`. A pool sets that
+field itself, and only the file's `checksum` covers it now.
+
 ## Not done
 
 Cache entries have no checksum. Attention reads all of them for each token, so the same design would work, but each entry, push and pull would change its format.

@@ -76,3 +76,11 @@ def test_worker_refuses_a_manifest_that_changed_in_a_coordinator(tmp_path):
     manifest = load_manifest(tmp_path, NEWEST_PATHS[0].read_bytes())
     with pytest.raises(ModelError, match="digest is"):
         Host().create_backend(msgspec.structs.replace(manifest, end_token_ids=(3,)), 1)
+
+
+@pytest.mark.parametrize("path", NEWEST_PATHS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("token_count", [64, 100_000])
+def test_worker_accepts_the_name_and_context_of_its_pool(tmp_path, path, token_count):
+    manifest = load_manifest(tmp_path, path.read_bytes())
+    served = msgspec.structs.replace(manifest, name="other", max_context_tokens=token_count)
+    assert Host().create_backend(served, 1).compute_known_answer() == manifest.known_answer

@@ -68,16 +68,9 @@ def import_backend(name: str) -> ModuleType:
     return importlib.import_module(f"layerpool.models.{name}")
 
 
-def check_manifest(
-    manifest: ModelManifest, is_exhaustive: bool = False, is_served: bool = False
-) -> None:
-    """Recompute the digest, and every other field that follows from the others.
-
-    With `is_served`, `--max-context-tokens` may have shortened the context.
-    """
+def check_manifest(manifest: ModelManifest, is_exhaustive: bool = False) -> None:
+    """Recompute the digest, and every other field that follows from the others."""
     expected = import_backend(manifest.backend).derive_manifest(manifest, is_exhaustive)
-    if is_served and manifest.max_context_tokens < expected.max_context_tokens:
-        expected = msgspec.structs.replace(expected, max_context_tokens=manifest.max_context_tokens)
     for name in manifest.__struct_fields__:
         if (value := getattr(manifest, name)) != (expected_value := getattr(expected, name)):
             raise ModelError(f"{name} is {value}, but the other fields give {expected_value}")

@@ -97,7 +97,7 @@ class Directory:
 
 class Host:
     def create_backend(self, manifest: ModelManifest, thread_count: int) -> Backend:
-        check_manifest(manifest, is_served=True)  # it comes from a coordinator's memory
+        check_manifest(manifest)  # it comes from a coordinator's memory
         return create_backend(manifest, thread_count)
 
     def open_model(self, directory: Path) -> Model:

@@ -91,7 +91,8 @@ def derive_manifest(manifest: ModelManifest, is_exhaustive: bool) -> ModelManife
     if is_exhaustive and layers[0] == manifest.layers[0]:
         layers[0] = _create_layer(config, 0, None)
     expected = _build_manifest(config, manifest.name, layers, manifest.known_answer)
-    return msgspec.structs.replace(expected, config=manifest.config)
+    token_count = manifest.max_context_tokens  # a pool may serve another context than the config's
+    return msgspec.structs.replace(expected, config=manifest.config, max_context_tokens=token_count)
 
 
 def _build_manifest(
