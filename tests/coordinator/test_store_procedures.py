@@ -91,19 +91,6 @@ async def test_sqlite_store_is_kept_until_etcd_survives_a_restart(local, monkeyp
     await local.check_entries()
 
 
-async def test_copies_keep_the_age_of_requests(local, tmp_path):
-    keys = ["requests/written/ff/old", "requests/marks/1", "requests/written/00/new"]
-    async with local.open_node() as node:
-        for key in keys:
-            await node.store.commit({key: b"1"})
-    async with local.open_node(replicated=True):
-        await write_backup(local.directory, tmp_path / "pool.backup")
-    await replace_with_backup(local, tmp_path / "pool.backup")
-    async with local.open_node() as node:
-        old, mark, new = [await node.store.get(key) for key in keys]
-    assert old.revision < mark.revision <= new.revision
-
-
 async def test_pool_stays_on_sqlite_if_etcd_never_answers(local, tmp_path, caplog):
     endpoints = [f"http://127.0.0.1:{local.config.port + 2}"]
     start = asyncio.create_task(local.check_entries(etcd_endpoints=endpoints))

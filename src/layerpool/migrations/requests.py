@@ -59,6 +59,8 @@ async def convert_requests(context: StepContext) -> None:
     shared = await _read_shared_values(context.store)
     for id_prefix in formats.REQUEST_ID_PREFIXES:
         prefix = formats.RECORD_PREFIX + id_prefix
+        if await context.store.get_prefix(prefix, 1):
+            logger.info("converting the stored requests %s*", id_prefix)
         while entries := await context.store.get_prefix(prefix, CONCURRENT_REQUEST_COUNT):
             await run_concurrently(*(_move_request(context, shared, *x) for x in entries.items()))
 
