@@ -89,9 +89,9 @@ class Run:
                 await self._warm_up.wait_for_pool()
                 clients = await self._create_clients(stack)
                 self.load = load = LoadGenerator(clients, self._model_name, self._workload, tasks)
+                await self._fill_disks(preloader)
                 await self._warm_up.calibrate_planner(load)
-                if preloader and self.monitor.status:
-                    await asyncio.to_thread(preloader.fill_disks, self.monitor.status)
+                await self._fill_disks(preloader)
                 if self._runner:
                     await asyncio.to_thread(self._runner.snapshot_disks)
             finally:
@@ -110,6 +110,10 @@ class Run:
             for task in background:
                 task.cancel()
             await load.cancel_requests()
+
+    async def _fill_disks(self, preloader: Preloader | None) -> None:
+        if preloader and self.monitor.status:
+            await asyncio.to_thread(preloader.fill_disks, self.monitor.status)
 
     def _create_preloader(self) -> Preloader | None:
         raise NotImplementedError

@@ -1,4 +1,4 @@
-"""Fills each worker's disk with the layers, owned and standby, of its pipeline's first plan.
+"""Fills each worker's disk with the layers, owned and standby, of the plans before the prefill.
 
 With `pool.disk_gb`, it then adds what the worker's own prefetch would have loaded.
 """
@@ -32,24 +32,28 @@ class Preloader:
         self._disk_bytes = pool.spec.disk_bytes
         self._layer_sizes = [file.size_bytes for file in pool.model.manifest.layers]
         self._remaining_hosts = set(self._hosts)
+        self._is_closed = False
         self._submitted: set[tuple[str, int]] = set()  # host and layer
         self._assigned_layers: dict[str, list[int]] = defaultdict(list)  # by host, as last seen
         self._prefetched_layers: dict[str, list[int]] = defaultdict(list)
 
     @property
     def has_remaining_hosts(self) -> bool:
+        """Whether a host is not in a pipeline with a plan yet."""
         return bool(self._remaining_hosts)
 
     def observe_status(self, status: PoolStatus) -> None:
-        """Standbys are assigned later than owners, so follow a node until its first plan exists."""
+        """Write each newly assigned layer, which a download over a limited link would delay."""
+        if self._is_closed:
+            return
         planned_ids = {pipeline.pipeline_id for pipeline in status.pipelines if pipeline.stages}
         tasks = []
         for node in status.nodes:
             if node.assigned_layers:  # empty while its pipeline has no leader
                 self._assigned_layers[node.name] = node.assigned_layers
-            if node.name in self._remaining_hosts and node.assigned_layers:
+            if node.name in self._hosts and node.assigned_layers:
                 if node.pipeline_id in planned_ids:
-                    self._remaining_hosts.remove(node.name)
+                    self._remaining_hosts.discard(node.name)
                 layers = [i for i in node.assigned_layers if (node.name, i) not in self._submitted]
                 self._submitted.update((node.name, i) for i in layers)
                 tasks += [(i not in node.owned_layers, i, node.name) for i in layers]
@@ -70,7 +74,7 @@ class Preloader:
 
     def close(self) -> None:
         """Stop preloading."""
-        self._remaining_hosts.clear()
+        self._is_closed = True
 
     def _is_needed(self, host: str, layer: int) -> bool:
         return layer in self._assigned_layers[host] or layer in self._prefetched_layers[host]

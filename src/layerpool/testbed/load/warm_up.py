@@ -7,8 +7,10 @@ from __future__ import annotations
 
 import asyncio
 import gc
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
+from statistics import fmean
 
 from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
@@ -26,6 +28,8 @@ ANNOUNCEMENT_S = 8.0  # time for `testbed-host` to read the start of the next st
 PROFILE_DELAY_S = 0.5  # time for a worker to notice a new profile
 READY_TIMEOUT_S = 3600.0
 STANDBY_TIMEOUT_S = 120.0
+LINK_MEASUREMENT_TIMEOUT_S = 60.0
+MAX_LINK_ESTIMATE_RATIO = 1.5  # to the true rate; a higher estimate dates from an unlimited link
 PREFILL_TIMEOUT_S = 1800.0
 BACKLOG_TIMEOUT_S = 30.0
 BACKLOG_FRACTION = 0.02
@@ -74,6 +78,7 @@ class WarmUp:
             while not await asyncio.to_thread(self._admin.is_ready):
                 await asyncio.sleep(0.2)
 
+        await self._set_links_limited(True)
         self._monitor.interval_s = 0.2  # the preloader should see the first plan early
         health = asyncio.create_task(poll_health())
         try:
@@ -89,23 +94,21 @@ class WarmUp:
         self._monitor.interval_s = POLL_INTERVAL_S
 
     async def calibrate_planner(self, load: LoadGenerator) -> None:
-        """At true cost, let the planner measure the nodes and place layers and standbys."""
+        """At true cost and link rates, let the planner measure nodes and place the layers."""
         await self._set_rebalancing(True)
-        await self._wait_for_step(
-            "loading standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
-        )
+        await self._wait_for_link_estimates()
+        await self._wait_for_standbys("loading standbys")
         load.start_calibration(self._stream_count, self._options.calibration_s)
         end_s = get_time_s() + self._options.calibration_s
         await wait_for_time("Warm-up: calibrating", end_s, self._poll_progress)
-        await self._wait_for_step(
-            "placing standbys", lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
-        )
+        await self._wait_for_standbys("placing standbys")
         await load.cancel_requests()
 
     async def reach_steady_state(self, load: LoadGenerator) -> None:
-        """At a fraction of the cost and with a fixed plan, fill the caches."""
+        """With a fixed plan and unlimited links, fill the caches at a fraction of the cost."""
         await self._set_rebalancing(False)
-        await self._set_conditions("prefill", WARM_UP_COST_SCALE)
+        await self._set_links_limited(False)
+        await self._set_cost_scale("prefill", WARM_UP_COST_SCALE)
         load.start_closed_loop(self._stream_count)
         await self._wait_for_step(
             "prefilling", lambda: load.started_client_count / self._stream_count, PREFILL_TIMEOUT_S
@@ -116,29 +119,65 @@ class WarmUp:
             lambda: load.count_waiting_streams(BACKLOG_AGE_S) <= max_waiting_count or None,
             BACKLOG_TIMEOUT_S,
         )
-        await self._wait_for_step(
-            "filling standbys", lambda: is_settled(self._monitor.status) or None, BACKLOG_TIMEOUT_S
-        )
+        # At a fraction of the cost, the caches grow faster than the standbys can copy them.
+        await self._set_cost_scale("settle", 1.0)
+        await self._wait_for_standbys("filling standbys")
 
     async def settle_at_true_cost(self, load: LoadGenerator) -> float:
         """Run under true conditions, and return the time at which the measurement starts."""
-        await self._set_conditions("settle", 1.0)
+        await self._set_links_limited(True)
+        await self._wait_for_link_estimates()
         if self._options.is_rebalancing_enabled:
             await self._set_rebalancing(True)
-        start_s = get_time_s() + self._options.settling_s
+        end_s = get_time_s() + self._options.settling_s
         if requests_per_hour := self._scenario.load.requests_per_hour:
             load.switch_to_open_loop(requests_per_hour)
-        if not self._pool:
-            await self._announce_step("measure", start_s)
         gc.collect()
         gc.freeze()
-        await wait_for_time("Warm-up: true cost", start_s, self._poll_progress)
+        await wait_for_time("Warm-up: true cost", end_s, self._poll_progress)
+        await self._wait_for_standbys("completing standbys")
+        start_s = get_time_s()
+        if not self._pool:
+            start_s += ANNOUNCEMENT_S
+            await self._announce_step("measure", start_s)
+            await sleep_until(start_s)
         return start_s
 
-    async def _set_conditions(self, step: Step, cost_scale: float) -> None:
+    async def _wait_for_standbys(self, step: str) -> None:
+        await self._wait_for_step(
+            step, lambda: is_settled(self._monitor.status) or None, STANDBY_TIMEOUT_S
+        )
+
+    async def _wait_for_link_estimates(self) -> None:
+        """Wait until each worker of a pipeline has measured its link under the present limit."""
+        if not self._pool or not self._pool.has_link_control:
+            return
+        spec = self._pool.spec
+
+        def get_measured_fraction() -> float | None:
+            if (status := self._monitor.status) is None:
+                return None
+            node_counts = Counter(node.pipeline_id for node in status.nodes if not node.is_origin)
+            are_measured = [
+                0 < node.link_bytes_per_s < MAX_LINK_ESTIMATE_RATIO * bytes_per_s
+                for node in status.nodes
+                if node.assigned_layers
+                and node_counts[node.pipeline_id] > 1  # a link probe needs a peer
+                and (bytes_per_s := spec.get_link_rate(node.name))
+            ]
+            return fmean(are_measured or [True])
+
+        await self._wait_for_step(
+            "measuring links", get_measured_fraction, LINK_MEASUREMENT_TIMEOUT_S
+        )
+
+    async def _set_links_limited(self, is_limited: bool) -> None:
+        if self._pool:
+            await asyncio.to_thread(self._pool.set_links_limited, is_limited)
+
+    async def _set_cost_scale(self, step: Step, cost_scale: float) -> None:
         if self._pool:
             await asyncio.to_thread(self._pool.set_cost_scale, cost_scale)
-            await asyncio.to_thread(self._pool.set_links_limited, step == "settle")
         else:
             start_s = get_time_s() + ANNOUNCEMENT_S
             await self._announce_step(step, start_s)
