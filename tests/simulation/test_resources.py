@@ -22,7 +22,7 @@ def run_flows(world, segments):
     """`segments` has links, a rate limit and a size for each flow. Return their end times."""
     ends_s = [None] * len(segments)
 
-    def record_end(size_bytes, index, queue_delay_s):
+    def record_end(size_bytes, index, queue_delay_s, loss_ratio):
         ends_s[index] = world.clock.now_s + queue_delay_s
 
     for index, (links, limit, size_bytes) in enumerate(segments):
@@ -49,6 +49,15 @@ def test_paced_flow_keeps_its_rate_and_leaves_the_rest(world):
         ((Link(1e7, world.hardware), shared), math.inf, 1_600_000),
     ]
     assert run_flows(world, incoming) == pytest.approx([5, 2])
+
+
+def test_flow_that_another_link_limits_leaves_the_rest_of_an_uplink(world):
+    uplink, slow_port = Link(1e6, world.hardware), Link(1e5, world.hardware)
+    crossing = [
+        ((slow_port, uplink, Link(1e7, world.hardware)), math.inf, 1_000_000),
+        ((Link(1e7, world.hardware), uplink, Link(1e7, world.hardware)), math.inf, 1_800_000),
+    ]
+    assert run_flows(world, crossing) == pytest.approx([10, 2])
 
 
 def test_short_frames_queue_in_order_ahead_of_paced_packets(world):

@@ -13,7 +13,10 @@ class Hardware:
     jitter_s: float = 0.0  # mean of an exponential addition to each frame's delay
     delay_spread: float = 0.0  # each connection multiplies both by 1 +- `delay_spread`
     unlimited_delay_factor: float = 1.0  # on all delays while a warm-up lifts the link limits
-    queue_delay_s: float = 0.0  # longest wait behind other flows at a saturated link
+    queue_delay_s: float = 0.0  # longest wait behind other flows at a briefly saturated link
+    # A link that is saturated for this long is congested: it has a standing queue, which all
+    # frames pass in order. At a switch, that queue drops packets.
+    congestion_onset_s: float = math.inf
     payload_ratio: float = 1.0  # of a link's rate
     window_s: float = 0.0  # longest queue that a frame joins at once, without sharing the rate
     burst_s: float = 0.0  # an idle link passes the bytes of this time at once, as a token bucket
@@ -34,6 +37,7 @@ ONE_MACHINE = Hardware(
     delay_s=0.0005,
     jitter_s=0.0004,
     queue_delay_s=0.002,
+    congestion_onset_s=0.1,
     window_s=0.03,
     burst_s=0.002,
     payload_ratio=0.95,

@@ -15,6 +15,7 @@ from layerpool.simulation.clock import Clock
 from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.links import Flow, Link
 from layerpool.simulation.process import Process
+from layerpool.simulation.retransmission import RetransmissionTimer
 from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX, TcpInfo
 from layerpool.transport.frames import Buffer
 
@@ -24,6 +25,7 @@ SOCKET_BUFFER_BYTES = 2 * 2**20
 DEFAULT_HIGH_WATER_BYTES = 512 * 2**10
 MAX_DELAY_SPIKE_S = 0.8
 MAX_RETRANSMISSION_DELAY_S = 0.3
+PROGRESS_INTERVAL_S = 0.5
 
 HostPair = tuple[str, str]  # source and destination
 Segment = tuple[Callable[..., None], tuple[Any, ...]]  # the receiver's callback, and its arguments
@@ -57,17 +59,24 @@ class Network:
         return self._generators[pair]
 
     def set_link_rate(self, host: str, bytes_per_s: float) -> None:
-        self._set_rate(self.links, host, bytes_per_s)
+        if host not in self.links:
+            self.links[host] = (
+                Link(bytes_per_s, self.hardware),
+                Link(bytes_per_s, self.hardware, is_at_switch=True),
+            )
+        self._set_rates(self.links[host], bytes_per_s)
 
     def set_uplink_rate(self, switch: str, bytes_per_s: float) -> None:
-        self._set_rate(self.uplinks, switch, bytes_per_s)
+        if switch not in self.uplinks:
+            self.uplinks[switch] = (
+                Link(bytes_per_s, self.hardware, is_at_switch=True),
+                Link(bytes_per_s, self.hardware, is_at_switch=True),
+            )
+        self._set_rates(self.uplinks[switch], bytes_per_s)
 
-    def _set_rate(self, links: dict[str, tuple[Link, Link]], name: str, bytes_per_s: float) -> None:
-        bytes_per_s *= self.hardware.payload_ratio
-        if name not in links:
-            links[name] = Link(bytes_per_s, self.hardware), Link(bytes_per_s, self.hardware)
-        for link in links[name]:
-            link.set_rate(self.clock.now_s, bytes_per_s)
+    def _set_rates(self, links: tuple[Link, Link], bytes_per_s: float) -> None:
+        for link in links:
+            link.set_rate(self.clock.now_s, bytes_per_s * self.hardware.payload_ratio)
 
     def get_path(self, pair: HostPair) -> tuple[Link, ...]:
         """Return the links from the source to the destination, in order."""
@@ -144,16 +153,27 @@ class Pipe:
         self._on_sent = on_sent
         self._generator = network.get_generator(self.pair)
         self._delay_factor = 1 + hardware.delay_spread * self._generator.uniform(-1, 1)
+        self.retransmission_timer = RetransmissionTimer(self._generator)
         self._arrival_s = 0.0
         self._segments: deque[Segment] = deque()
         self._arrived_count = 0
 
-    def _propagate_segment(self, size_bytes: int, segment: Segment, queue_delay_s: float) -> None:
+    @property
+    def is_delivering(self) -> bool:
+        return not (self.is_broken or self.is_paused or self.pair in self._network.blocked_pairs)
+
+    def _propagate_segment(
+        self, size_bytes: int, segment: Segment, queue_delay_s: float, loss_ratio: float
+    ) -> None:
         network, hardware, sample = self._network, self._hardware, self._generator.random()
         delay_s = (hardware.delay_s - hardware.jitter_s * math.log(1 - sample)) * self._delay_factor
         delay_s = (
             delay_s + size_bytes * hardware.byte_cpu_s
         ) * network.delay_factor + queue_delay_s
+        if loss_ratio:
+            delay_s += self.retransmission_timer.draw_delay_s(
+                network.clock.now_s, size_bytes, queue_delay_s, loss_ratio
+            )
         if sample < network.spike_probability:
             delay_s += MAX_DELAY_SPIKE_S * self._generator.random() ** 2
         self._arrival_s = max(self._arrival_s, network.clock.now_s + delay_s)
@@ -192,6 +212,7 @@ class Transport(asyncio.Transport):
         self._protocol: Any = None
         self._is_closing = False
         self._is_writing_paused = False
+        self._has_progress_timer = False
         self._socket_buffer_bytes = SOCKET_BUFFER_BYTES
         self.set_write_buffer_limits()
         process.sockets[self] = None
@@ -210,7 +231,10 @@ class Transport(asyncio.Transport):
         blocked_pairs = self._network.blocked_pairs
         is_blocked = self.pipe.pair in blocked_pairs or self.peer.pipe.pair in blocked_pairs
         is_silent = is_blocked or self.peer.is_closing()
-        retransmission_count = is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1)
+        retransmission_count = max(
+            is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1),
+            self.pipe.retransmission_timer.count_timeouts(self._network.clock.now_s),
+        )
         info = TcpInfo(retransmission_count, acknowledged_bytes=self.pipe.delivered_count)
         return TCP_INFO_PREFIX.pack(*info)
 
@@ -253,9 +277,26 @@ class Transport(asyncio.Transport):
                 parts.append(len(data))
         self._charge_frame(size_bytes)
         self.pipe.flow.add_segment(size_bytes, (self.peer._receive_parts, (parts, size_bytes)))
+        self._schedule_progress()
         if not self._is_writing_paused and self.get_write_buffer_size() > self._high_water_bytes:
             self._is_writing_paused = True
             self._protocol.pause_writing()
+
+    def _schedule_progress(self) -> None:
+        """A segment arrives as a whole, but its receiver must see that packets arrive meanwhile."""
+        if not self._has_progress_timer and self.pipe.flow.get_backlog_bytes():
+            self._has_progress_timer = True
+            self._network.driver.call_later(PROGRESS_INTERVAL_S, self._signal_progress)
+
+    def _signal_progress(self) -> None:
+        self._has_progress_timer = False
+        if self.pipe.flow.get_backlog_bytes() and self.pipe.is_delivering:
+            self.peer.process.call_soon(self.peer._receive_no_bytes)
+        self._schedule_progress()
+
+    def _receive_no_bytes(self) -> None:
+        if self._protocol and not self._is_closing:
+            self._protocol.buffer_updated(0)
 
     def _resume_writing(self) -> None:
         if self._is_writing_paused and self.get_write_buffer_size() <= self._low_water_bytes:

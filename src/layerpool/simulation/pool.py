@@ -26,7 +26,7 @@ from layerpool.simulation.store import STORE_HOST
 from layerpool.simulation.world import World
 from layerpool.testbed.admin import REQUEST_TIMEOUT_S, AdminClient, AdminError
 from layerpool.testbed.hosts.interface import Pool
-from layerpool.testbed.hosts.namespaces import UNLIMITED_BYTES_PER_S
+from layerpool.testbed.hosts.namespaces import UNLIMITED_BYTES_PER_S, compute_burst_bytes
 from layerpool.testbed.hosts.preload import Preloader
 from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.scenario import LOAD_GENERATOR, ORIGIN, ModelTable
@@ -114,7 +114,9 @@ class SimulatedPool(Pool):
         for switch, bytes_per_s in self.spec.uplink_bytes_per_s.items():
             network.set_uplink_rate(switch, bytes_per_s if is_limited else UNLIMITED_BYTES_PER_S)
         network.delay_factor = 1.0 if is_limited else hardware.unlimited_delay_factor
-        for outgoing, _ in network.links.values():
+        for host, (outgoing, _) in network.links.items():
+            # Two offload packets, whose size the testbed derives from the spec's rate.
+            outgoing.flow_queue_bytes = compute_burst_bytes(self.spec.get_link_rate(host) or 0)
             outgoing.flow_bytes_per_s = hardware.flow_bytes_per_s if is_limited else math.inf
 
     def set_prefetch_enabled(self, is_enabled: bool) -> None:

@@ -58,7 +58,7 @@ def _run_batches(program: str, commands: Mapping[str | None, list[str]]) -> None
         list(executor.map(lambda item: _run_batch(program, *item), commands.items()))
 
 
-def _compute_burst_bytes(bytes_per_s: float) -> int:
+def compute_burst_bytes(bytes_per_s: float) -> int:
     return max(MIN_BURST_BYTES, round(bytes_per_s * BURST_S))
 
 
@@ -67,7 +67,7 @@ def _format_token_bucket(device: str, bytes_per_s: float | None) -> str:
     rate = min(bytes_per_s or UNLIMITED_BYTES_PER_S, UNLIMITED_BYTES_PER_S)
     return (
         f"qdisc replace dev {device} root tbf"
-        f" rate {round(rate * 8)}bit burst {_compute_burst_bytes(rate)}"
+        f" rate {round(rate * 8)}bit burst {compute_burst_bytes(rate)}"
     )
 
 
@@ -160,7 +160,7 @@ class NamespaceNetwork(Network):
             ]
         for host, rate in bytes_per_s.items():
             # A segmentation offload packet must fit the token bucket, or the kernel splits it.
-            gso_bytes = min(65536, _compute_burst_bytes(rate) // 2)
+            gso_bytes = min(65536, compute_burst_bytes(rate) // 2)
             commands[self._namespaces[host]] += [
                 f"link set dev eth0 gso_max_size {gso_bytes}",
                 "link set dev lo up",
