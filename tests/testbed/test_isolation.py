@@ -84,6 +84,32 @@ def test_namespaces_limit_and_cut_links_and_are_removed(cleanup):
     assert not Path("/run/netns", prefix[-1]).exists()
 
 
+def test_uplink_limits_and_counts_only_the_traffic_of_its_switch(cleanup):
+    try:
+        network = NamespaceNetwork({"a": 1e7, "b": 1e7}, {}, cleanup, ["east"], {"a": "east"})
+    except NamespacesUnavailableError as error:
+        pytest.skip(str(error))
+    network.set_uplink_rates({"east": 1e6})
+
+    def time_download(host):
+        endpoint, prefix = network.endpoints[host], network.get_command_prefix(host)
+        server = ProcessGroup([*prefix, sys.executable, "-c", ECHO_SERVER], cleanup)
+        wait_until(lambda: is_echoed(endpoint))
+        with socket.create_connection(endpoint, timeout=30) as client:
+            started_s = time.monotonic()
+            client.sendall(b"download")
+            assert len(client.makefile("rb").read(400_000)) == 400_000
+            duration_s = time.monotonic() - started_s
+        server.kill()
+        return duration_s
+
+    time_download("b")
+    assert max(network.read_uplink_bytes()["east"]) < 100_000
+    assert time_download("a") > 0.38
+    sent_bytes, received_bytes = network.read_uplink_bytes()["east"]
+    assert received_bytes < 400_000 < sent_bytes
+
+
 @pytest.mark.parametrize("method", ["cgroup", "signal", "busy"])
 def test_throttle_limits_cpu_time_and_is_removed(method, cleanup):
     try:

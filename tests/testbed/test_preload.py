@@ -35,7 +35,8 @@ def preloader(pool, monkeypatch):
 
 def assign_layers(preloader, layers):
     node = SimpleNamespace(name=HOST, pipeline_id=0, assigned_layers=layers, owned_layers=[])
-    preloader.observe_status(SimpleNamespace(pipelines=[], nodes=[node]))
+    pipeline = SimpleNamespace(pipeline_id=0, stages=[node])
+    preloader.observe_status(SimpleNamespace(pipelines=[pipeline], nodes=[node]))
 
 
 def wait_for_files(preloader, pool):

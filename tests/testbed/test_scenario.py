@@ -7,6 +7,7 @@ from layerpool.testbed.demo import DEMO_SCENARIO
 from layerpool.testbed.scenario import read_scenario
 
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "benchmarks" / "scenarios"
+SWITCH = '{ name = "east", uplink_mbit_s = 1000 }'
 THROTTLE = 'action = "throttle", target = "most_decode_layers", factor = 0.15'
 
 
@@ -35,6 +36,10 @@ def test_count_expands_to_numbered_nodes():
         ('name = "laptop"', 'name = "origin"', "reserved"),
         ('name = "laptop"', 'name = "../laptop"', "nodes[2].name"),
         ("[network]", 'layer_cost_factors = { "20" = 2.0 }\n[network]', "layer_cost_factors"),
+        ("speed = 0.6", 'speed = 0.6, switch = "east"', "nodes[1].switch"),
+        ("[network]", f"[network]\nswitches = [{SWITCH}, {SWITCH}]", "'east' 2 times"),
+        ("[network]", '[network]\nswitches = [{ name = "east" }]', "uplink_mbit_s"),
+        (THROTTLE, 'action = "reclaim", target = "origin"', "needs a node"),
         ("at_s = 5", "at_s = 25", "events[0].at_s"),
         ('"most_decode_layers"', '"layer:20"', "events[0].target"),
         ('"most_decode_layers"', '["laptop", "tablet"]', "'tablet'"),
