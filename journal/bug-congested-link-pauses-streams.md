@@ -1,0 +1,10 @@
+# A congested link pauses streams for over 3 s
+
+Open. Found when the simulator got standing queues and packet loss ([simulated-packet-loss.md](simulated-packet-loss.md)).
+
+`tests/simulation/test_full_link.py` slows all links down while one node follows more layers than its link carries, and measures
+from 30 s later. With the new queues, one of its 16 seeds had a pause of over 3 s on each of two commits: seed 16 (3.7 s) with the product
+of release 0.4.0, and seed 12 (10.9 s) with the request ledger. The cause of that pause was not traced.
+
+The 16 seeds still have to pass on links without standing queues, for which they were written. The two failing seeds run with
+queues, as expected failures. Once a full link sheds its pushes, delete `LOSSLESS_HARDWARE` and the expected failures.
