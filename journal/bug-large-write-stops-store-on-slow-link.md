@@ -26,6 +26,9 @@ of the follower for 1.6 s. A run ended after 120 s in the first and third rows, 
 
 At 6 Mbit/s, one commit of 800 kB gave 4.0, 2.6 and 4.8 s in the last three columns.
 
+**Cost.** In 12 kills and freezes of the etcd leader (`measure_failover`), the median wait of a commit was 0.68 to 0.71 s, against 0.64 to 0.69 s before.
+At least three waited for the second hedge, 1.3 s, and none did before. An earlier measurement without the probe had such a wait too, so this may be chance.
+
 **What remains** is in etcd, and needs a commit that occupies the link for several election timeouts. These explanations come from the earlier
 metrics, and were not traced again. A follower forwards a proposal in the stream of its heartbeat responses, so the leader steps down. A new leader
 then repeats the append for each heartbeat response. So both changes are needed, and a new writer must keep its commits small.

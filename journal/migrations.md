@@ -44,6 +44,7 @@ own. That costs one failover of the ledger for each upgraded coordinator.
 - A cancellation right after the upgrade returns the stored tokens. A client of 0.3.0 or earlier can have half a second more (up to a
   checkpoint's 128 tokens with 0.1.0), and one of 0.4.0 whatever it received while the disk was full. Computing the whole answer instead was the bug above.
 - Tokens that only a local file has counted are lost if their request was deleted or released before the kill.
+- 3,000 requests with 2,000 prompt and 500 output tokens took 3.6 s on SQLite, and 14 s with three etcd members on four cores (6 s and 35 s on overloaded ones).
 - There is no downgrade, except by a backup.
 
 **Tests.** `tests/upgrade/test_migrations.py` kills the migration of eight backups after each commit, runs four at once, and suspends one at

@@ -17,5 +17,8 @@ Streams follow the member that answered the verification. They start at the curr
 
 A commit invalidates its own process's watches. Without that, a coordinator would start a leader, find no claim in its copy, and stop it.
 
+**Measured** with three coordinators on loopback, over 10 revocations each: another coordinator refused the key after a median of 0.015 s
+(at most 0.10 s), against 1.25 s (1.98 s) with 0.4.0.
+
 **Costs.** With a silent stream, a control key is seen after at most 0.75 s instead of 0.2 s, once for each such failure. Each coordinator
 holds four more connections. etcd still loads the watched values for the verification, so a watch is for small prefixes.
