@@ -88,12 +88,13 @@ class FakeLedgerHost:
                     model_id,
                     Retention.from_settings(gateway.settings),
                 )
+                gateway.backend.local_ledger = self.service
                 self._connect_gateways()
                 await self.service.run()
             except (StoreUnavailableError, LedgerSupersededError):
                 pass
             finally:
-                self.service = None
+                self.service = gateway.backend.local_ledger = None
                 connections, self._connections = list(self._connections.values()), {}
                 for task in connections:
                     task.cancel()

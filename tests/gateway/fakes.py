@@ -138,6 +138,7 @@ class FakeBackend:
     def __init__(self):
         self.ledger = LedgerClient(lambda: self.is_cut_off)
         self.is_cut_off = False  # from the store and the ledger, as a coordinator would know it
+        self.local_ledger = None
         self.day_offset = 0
         self.absent_memory = None
         self.streams = []
@@ -181,6 +182,9 @@ class FakeBackend:
         if self.refusal:
             raise self.refusal
         return 7
+
+    def get_local_ledger(self):
+        return self.local_ledger
 
     def get_queue_limit(self):
         return self.queue_limit
@@ -312,8 +316,8 @@ class FaultyStore:
         self._check()
         return await self._store.commit(*arguments, **options)
 
-    def reserve_space(self, size_bytes):
-        self._store.reserve_space(size_bytes)
+    def reserve_space(self, *arguments):
+        self._store.reserve_space(*arguments)
 
     async def grant_lease(self, ttl_s):
         self._check()

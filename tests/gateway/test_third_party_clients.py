@@ -81,7 +81,7 @@ def run_node_script(file_name, *arguments):
         run_program("node", "--eval", "require.resolve('openai')")
     except (FileNotFoundError, CommandError):
         pytest.skip("node or its openai package is not installed")
-    return run_program("node", Path(__file__).with_name(file_name), *arguments)
+    return run_program("node", Path(__file__).parent / file_name, *arguments)
 
 
 def stream_with_node(url, key, model_name, max_tokens):

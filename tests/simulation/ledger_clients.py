@@ -225,7 +225,7 @@ class BackgroundClient(LedgerClient):
                 cursor = OPENING_EVENT_COUNT + self.token_count - 1
                 await self._read_events(responses._generate_events(generation, cursor))
             else:
-                body = await responses._collect_response(generation, registry.is_paused(generation))
+                body = await responses.collect_response(generation, registry.is_paused(generation))
                 self._check_object(body, is_final=action == "cancel")
 
     def _check_event(self, event):

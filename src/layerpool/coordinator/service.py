@@ -222,6 +222,9 @@ class Coordinator:
                 return f"{node.name} is joining"
         return None
 
+    def get_local_ledger(self) -> LedgerService | None:
+        return self._ledger_host.service
+
     def get_queue_limit(self) -> int | None:
         return self._router.get_queue_limit()
 

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from layerpool.ledger.client import LedgerClient
+from layerpool.ledger.service import LedgerService
 from layerpool.models.interface import TokenLogprobs
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.requests import GenerationRequest
@@ -48,6 +49,9 @@ class TokenStream(Protocol):
 class PoolBackend(Protocol):
     @property
     def ledger(self) -> LedgerClient: ...
+
+    def get_local_ledger(self) -> LedgerService | None:
+        """Return the ledger while it runs on this coordinator."""
 
     async def wait_for_silent_workers(self) -> None:
         """Call this before `select_pipeline`, so that a brief freeze causes no refusal."""

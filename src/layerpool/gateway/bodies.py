@@ -68,7 +68,7 @@ class BodyBudget:
         async with self._decoder_lock:
             start_s = get_time_s()
             try:
-                return _decode_object(body)
+                return decode_object(body)
             finally:
                 await asyncio.sleep(get_time_s() - start_s)
 
@@ -105,7 +105,7 @@ async def read_json_object(request: web.Request) -> dict[str, Any]:
         raise ParameterError("body", f"not a JSON object: {error}", "invalid_json") from None
     body = b"".join(chunks).removeprefix(codecs.BOM_UTF8)
     if size_bytes <= SMALL_BODY_BYTES:
-        return _decode_object(body)
+        return decode_object(body)
     return await request.app[BODY_BUDGET].decode_body(body)
 
 
@@ -120,7 +120,7 @@ def _check_size(size_bytes: int) -> None:
         raise ParameterError("body", f"larger than {MAX_BODY_BYTES} bytes", "request_too_large")
 
 
-def _decode_object(body: bytes) -> dict[str, Any]:
+def decode_object(body: bytes) -> dict[str, Any]:
     if len(body) > MAX_STRUCTURE_COUNT and count_structures(body) > MAX_STRUCTURE_COUNT:
         problem = f"has more than {MAX_STRUCTURE_COUNT} arrays, objects and object members"
         raise ParameterError("body", problem, "request_too_large")

@@ -17,8 +17,11 @@ from layerpool.ledger.layout import (
     is_active,
 )
 from layerpool.ledger.requests import Request
-from layerpool.protocol.ledger import Failure, NewChoice, RequestPhase, Usage
+from layerpool.protocol.ledger import STARTED_PHASES, Failure, NewChoice, RequestPhase, Usage
 from layerpool.store.interface import Page
+
+MAX_RESERVATION_STEP_TOKEN_COUNT = 1024
+MIN_DAILY_RESERVATION_STEP_COUNT = 16
 
 
 class KeyLimits(NamedTuple):
@@ -33,7 +36,9 @@ class Account:
     active: dict[Request, None] = field(default_factory=dict)
     running: dict[Request, None] = field(default_factory=dict)
     waiting: dict[Request, None] = field(default_factory=dict)
-    queued: dict[Request, None] = field(default_factory=dict)
+    queued: dict[Request, None] = field(default_factory=dict)  # without the lines of batches
+    lines: dict[Request, None] = field(default_factory=dict)  # of batches; running or waiting
+    queued_lines: dict[Request, None] = field(default_factory=dict)
 
 
 def get_key_queue_limit(queue_limit: int) -> int:
@@ -66,7 +71,9 @@ class Accounts:
             (account.active, is_active(state) and request.state.reserved_count > 0),
             (account.running, state.phase is RequestPhase.RUNNING),
             (account.waiting, state.phase is RequestPhase.WAITING),
-            (account.queued, request.is_queued),
+            (account.queued, request.is_queued and not state.is_batch_line),
+            (account.lines, state.is_batch_line and state.phase in STARTED_PHASES),
+            (account.queued_lines, request.is_queued and state.is_batch_line),
         ):
             if is_member:
                 requests[request] = None
@@ -81,6 +88,11 @@ class Accounts:
             return math.inf
         reserved_count = sum(request.uncharged_count for request in self.by_key[key_id].active)
         return max(limit - self.count_used_tokens(key_id) - reserved_count, 0)
+
+    def get_reservation_step(self, key_id: str) -> int:
+        """Return the tokens by which the reservation of a batch's line grows."""
+        limit = self.get_limits(key_id).max_tokens_per_day or 2**53
+        return min(-(-limit // MIN_DAILY_RESERVATION_STEP_COUNT), MAX_RESERVATION_STEP_TOKEN_COUNT)
 
     def charge_request(self, request: Request) -> Page:
         """Bring the key's usage up to date with `request`. Commit the result with its state."""
@@ -117,7 +129,8 @@ class Accounts:
         if self.count_free_tokens(key_id) < prompt_count + choice_count:
             return self.explain_token_shortage(key_id, prompt_count, choice_count)
         account, limit = self.by_key[key_id], self.get_limits(key_id).max_concurrent_requests
-        if limit is not None and len(account.running) + len(account.waiting) + choice_count > limit:
+        started_count = len(account.running) + len(account.waiting) - len(account.lines)
+        if limit is not None and started_count + choice_count > limit:
             message = f"this API key is limited to {limit} concurrent requests"
             return Failure("concurrency_limit_exceeded", f"{message}; retry when one has ended")
         if queue_limit is None:

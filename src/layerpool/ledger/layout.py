@@ -55,7 +55,7 @@ def get_expiry_prefix(is_background: bool) -> str:
 
 def list_expiry_keys(request_id: str, state: RequestState) -> list[str]:
     """Return the request's key in the expiry index, or no key while it cannot expire."""
-    if state.phase in (*STARTED_PHASES, RequestPhase.DELETED):
+    if state.is_batch_line or state.phase in (*STARTED_PHASES, RequestPhase.DELETED):
         return []
     return [f"{get_expiry_prefix(state.is_background)}{int(state.activity_s):012d}/{request_id}"]
 

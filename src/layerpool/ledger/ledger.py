@@ -27,6 +27,7 @@ from layerpool.protocol.ledger import (
     STOPPED_PHASES,
     Admit,
     Failure,
+    NewChoice,
     Report,
     RequestPhase,
     RequestState,
@@ -133,6 +134,38 @@ class RequestLedger:
             self.requests[choice.request_id] = request
             self._raise_grants(request)
             self._save_request(request, parts)
+        self._assign_slots(key_id)
+
+    def admit_batch_line(
+        self, gateway_id: str, key_id: str, choice: NewChoice, reserved_count: int, parts: Page
+    ) -> Request:
+        """The key must have free tokens for the prompt and for `reserved_count`."""
+        state = RequestState(
+            format_version=layout.STATE_FORMAT_VERSION,
+            key_id=key_id,
+            phase=RequestPhase.WAITING,
+            record_part_count=layout.count_record_parts(choice.record),
+            max_tokens=choice.max_tokens,
+            is_background=True,
+            is_batch_line=True,
+            prompt_usage=choice.prompt_usage,
+            admitted_s=self.clock.uptime_s,
+            reserved_count=reserved_count,
+            grants={gateway_id: 0},
+            pipeline_id=choice.pipeline_id,
+        )
+        request = Request(choice.request_id, state, serials={gateway_id: 0})
+        self.requests[choice.request_id] = request
+        account = self.accounts.by_key[key_id]
+        limit = self.accounts.get_limits(key_id).max_concurrent_requests
+        if limit is None or len(account.running) + len(account.waiting) < limit:
+            request.set_phase(RequestPhase.RUNNING)
+            self._raise_grants(request)
+        self._save_request(request, parts)
+        gateway = self._gateways.get(gateway_id)
+        if not (gateway and gateway.is_connected and gateway.reaches_leaders):
+            self._schedule_assignment()
+        return request
 
     def read_request(self, request: Request) -> None:
         """Log what a reader is about to see."""
@@ -289,9 +322,12 @@ class RequestLedger:
             return False
         reserved_count = state.reserved_count
         granted_count = min(state.token_count + GRANT_TOKEN_COUNT, state.max_tokens)
-        if reserved_count < granted_count:  # a closed request has resumed
+        if reserved_count < granted_count:  # a closed request has resumed, or a line has grown
             free_count = self.accounts.count_free_tokens(state.key_id)
             share = free_count / request.choice_count
+            if state.is_batch_line:
+                step = self.accounts.get_reservation_step(state.key_id)
+                share = min(free_count, step) if reserved_count < state.token_count + step else 0
             reserved_count = math.ceil(min(reserved_count + share, state.max_tokens))
             granted_count = min(granted_count, reserved_count)
             request.update_state(reserved_count=reserved_count)
@@ -326,6 +362,9 @@ class RequestLedger:
     def apply_limits(self, key_ids: Iterable[str]) -> None:
         for key_id in key_ids:
             self._assign_slots(key_id)
+            for request in list(self.accounts.by_key[key_id].lines):
+                if request.refusal and self._raise_grants(request):  # as on a new day
+                    self._save_request(request)
 
     def _remove_lost_grants(self) -> None:
         oldest_s = self.clock.uptime_s - GATEWAY_TIMEOUT_S
@@ -368,17 +407,21 @@ class RequestLedger:
             self._save_request(request)
 
     def _assign_slots(self, key_id: str) -> None:
-        """Make the key's running requests as many as its limit allows, oldest first."""
+        """Run as many of the key's requests as its limit allows: oldest first, batches last."""
         account = self.accounts.by_key[key_id]
         limit = self.accounts.get_limits(key_id).max_concurrent_requests
-        for request in list(account.running)[limit:] if limit else ():
-            request.set_phase(RequestPhase.WAITING)
-            self._save_request(request)
-        while account.waiting and (limit is None or len(account.running) < limit):
-            request = next(iter(account.waiting))
-            request.set_phase(RequestPhase.RUNNING)
-            self._raise_grants(request)
-            self._save_request(request)
+        if not account.waiting and (limit is None or len(account.running) <= limit):
+            return
+        requests = sorted([*account.running, *account.waiting], key=account.lines.__contains__)
+        for request in requests[limit:] if limit else ():
+            if request in account.running:
+                request.set_phase(RequestPhase.WAITING)
+                self._save_request(request)
+        for request in requests[:limit]:
+            if request in account.waiting:
+                request.set_phase(RequestPhase.RUNNING)
+                self._raise_grants(request)
+                self._save_request(request)
 
     def _end_request(self, request: Request, phase: RequestPhase) -> None:
         request.set_phase(phase)

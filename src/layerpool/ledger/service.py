@@ -20,6 +20,7 @@ from layerpool.ledger.committer import Committer, HeadWriter
 from layerpool.ledger.ledger import RequestLedger
 from layerpool.ledger.loader import RequestLoader
 from layerpool.ledger.reading import read_active_states, read_usage
+from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import Retention, RetentionClock
 from layerpool.ledger.shared_call import SharedCall
 from layerpool.ledger.write_log import Transaction
@@ -31,6 +32,7 @@ from layerpool.protocol.ledger import (
     FlushRequest,
     LedgerCall,
     LedgerReply,
+    NewChoice,
     Report,
     Reports,
     RequestPhase,
@@ -140,6 +142,7 @@ class LedgerService:
         self._token_flush = SharedCall(partial(self._flush_gateways, includes_tokens=True))
         self._upload_semaphore = asyncio.Semaphore(MAX_CONCURRENT_UPLOAD_COUNT)
         self._is_output_scheduled = False
+        self.stopped = asyncio.Event()
 
     async def run(self) -> None:
         """Serve until cancelled, or raise `LedgerSupersededError`."""
@@ -147,7 +150,44 @@ class LedgerService:
         self._tasks.start_task(self._loader.expire_forever(self._committer))
         self._tasks.start_task(self._follow_day())
         self._tasks.start_task(self._run_ticks())
-        await self._tasks.supervise_tasks()
+        try:
+            await self._tasks.supervise_tasks()
+        finally:
+            self.stopped.set()
+
+    # For the batches, which this coordinator runs too. No call returns after `stopped`.
+
+    async def load_request(self, request_id: str, key_id: str) -> Request | None:
+        await self._loader.load_requests([request_id])
+        return self.ledger.find_request(request_id, key_id)
+
+    async def wait_for_commit(self) -> None:
+        """Wait until the store has all logged writes, or raise `StoreUnavailableError`."""
+        await self._committer.wait_for_commit()
+
+    async def admit_batch_line(
+        self, gateway_id: str, key_id: str, choices: list[NewChoice], reserved_count: int
+    ) -> list[Request] | None:
+        """Return None if the key lacks tokens for the prompts, and `reserved_count` for each."""
+        counts = [min(reserved_count, choice.max_tokens) for choice in choices]
+        token_count = sum(counts) + sum(x.prompt_usage.prompt_token_count for x in choices)
+        await self._committer.check_store()
+        if self.ledger.accounts.count_free_tokens(key_id) < token_count:
+            return None
+        async with contextlib.AsyncExitStack() as uploads:
+            record_parts = [
+                await self._upload_record(key_id, choice.request_id, choice.record, uploads)
+                for choice in choices
+            ]
+            if self.ledger.accounts.count_free_tokens(key_id) < token_count:
+                return None
+            uploads.pop_all()
+        requests = [
+            self.ledger.admit_batch_line(gateway_id, key_id, choice, count, parts)
+            for choice, count, parts in zip(choices, counts, record_parts, strict=True)
+        ]
+        self._committer.start_commit()
+        return requests
 
     async def serve_local_gateway(self, client: LedgerClient) -> None:
         """Connect the gateway of this process, until cancelled."""

@@ -67,6 +67,9 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     record_part_count: int
     max_tokens: int = 0  # after the key's daily limit; it replaces that of the record
     is_background: bool = False
+    # A background request that yields its slot and takes no room in the queue. Its reservation
+    # grows in steps, it waits at the daily limit, and only its batch deletes it.
+    is_batch_line: bool = False
     is_id_sent: bool = False  # a client may resume it, so an interruption keeps the reservation
     prompt_usage: Usage = Usage()  # `request_count` and `prompt_token_count` of this choice
     admitted_s: float = 0.0  # on the ledger's uptime clock
@@ -156,7 +159,7 @@ class NewChoice(Record, frozen=True):
     record: bytes  # opaque to the ledger
     max_tokens: int
     prompt_usage: Usage
-    pipeline_id: int
+    pipeline_id: int | None
 
 
 class Admit(Record, frozen=True, tag=True):

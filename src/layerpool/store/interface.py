@@ -48,8 +48,11 @@ class Store(Protocol):
         With `lease_id`, the keys in `puts` are deleted when that lease ends.
         """
 
-    def reserve_space(self, size_bytes: int) -> None:
-        """Raise `StoreUnavailableError` if the store is too full for a new request of that size."""
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+        """Raise `StoreUnavailableError` if the store is too full for a new request of that size.
+
+        `max_fraction` lowers the share of the store's quota up to which it is accepted.
+        """
 
     async def grant_lease(self, ttl_s: int) -> int: ...
 

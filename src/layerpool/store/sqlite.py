@@ -210,8 +210,8 @@ class SqliteStore:
         self._watches.invalidate_keys([*puts, *deletes])
         return await self._submit_operation(apply_commit, is_write=True)
 
-    def reserve_space(self, size_bytes: int) -> None:
-        self._capacity.reserve_space(size_bytes)
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+        self._capacity.reserve_space(size_bytes, max_fraction)
 
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = next(self._lease_ids)

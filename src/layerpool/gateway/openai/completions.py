@@ -270,7 +270,7 @@ async def generate_chunks(
         yield b"data: [DONE]\n\n"
 
 
-async def _collect_completion(choices: list[Generation]) -> JsonObject:
+async def collect_completion(choices: list[Generation]) -> JsonObject:
     body = _create_envelope(choices[0].record, is_chunk=False)
     body["choices"] = [None] * len(choices)
     texts: list[list[str]] = [[] for _ in choices]  # of each token, until its choice has ended
@@ -358,7 +358,7 @@ class CompletionsApi:
         async with self._registry.attach_choices(choices, request[API_KEY]):
             if is_streamed:
                 return await self._send_stream(request, choices, [-1] * len(choices))
-            completion = _collect_completion(choices)
+            completion = collect_completion(choices)
             return await send_json_when_ready(request, choices[0].request_id, completion)
 
     async def _resume_stream(self, request: web.Request) -> web.StreamResponse:

@@ -40,6 +40,11 @@ _ECHOED_DEFAULTS: JsonObject = {
 _ECHOED_PARAMETERS = (*_ECHOED_DEFAULTS, "parallel_tool_calls", "tool_choice", "tools")
 
 
+def select_echoed_fields(fields: JsonObject) -> JsonObject:
+    echoed_fields = {k: fields[k] for k in _ECHOED_PARAMETERS if fields.get(k) is not None}
+    return _ECHOED_DEFAULTS | echoed_fields
+
+
 async def _read_output(generation: Generation) -> ResponseBuilder:
     """Return a background response as it is stored, and wait for the end of any other."""
     builder = ResponseBuilder(generation)
@@ -50,7 +55,7 @@ async def _read_output(generation: Generation) -> ResponseBuilder:
     return builder
 
 
-async def _collect_response(generation: Generation, is_paused: bool) -> JsonObject:
+async def collect_response(generation: Generation, is_paused: bool) -> JsonObject:
     if generation.record.is_background:
         await generation.load_output()
     phase = generation.phase  # a later one may not match the tokens that are read
@@ -139,12 +144,11 @@ class ResponsesApi:
     async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
         fields = await read_json_object(request)
         body = parse_body(fields, ResponseBody, self._model_name)
-        echoed_fields = {k: fields[k] for k in _ECHOED_PARAMETERS if fields.get(k) is not None}
         history = []
         if body.previous_response_id is not None:
             history = await self._load_history(request, body.previous_response_id, body.stream)
         [generation] = await self._admissions.admit_request(
-            "response", body, request[API_KEY], history, _ECHOED_DEFAULTS | echoed_fields
+            "response", body, request[API_KEY], history, select_echoed_fields(fields)
         )
         request[IS_ADMITTED] = True
         return generation, body.stream
@@ -212,7 +216,7 @@ class ResponsesApi:
         self, request: web.Request, generation: Generation
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
-            body = _collect_response(generation, self._registry.is_paused(generation))
+            body = collect_response(generation, self._registry.is_paused(generation))
             return await send_json_when_ready(request, generation.request_id, body)
 
     async def _send_stream(

@@ -61,13 +61,13 @@ class Admissions:
         self._check_choice_count(body.count_choices(), key)
         if key.id in self._refused_key_ids:  # a retry at a limit costs no tokenization
             await self.check_admission(key)
-        encoded_records = await self._create_records(admission)
+        encoded_records = await self.create_records(admission)
         await self._backend.wait_for_silent_workers()
         self._registry.check_model()
         self._registry.table.check_memory(key.id)
         admit = Admit(
             key.id,
-            self._assign_pipelines(encoded_records),
+            self.assign_pipelines(encoded_records),
             next(self._context.serials),
             self._backend.get_queue_limit(),
             is_background=isinstance(body, ResponseBody) and body.background,
@@ -128,7 +128,7 @@ class Admissions:
             message = f"the request has {choice_count} choices, but {problem}"
             raise ApiError(400, "request_too_large", message, "n")
 
-    async def _create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
+    async def create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
         """A new schema can take a second, which delays only that key's requests with a schema."""
         key_id = admission.key.id
         flow_id = key_id, admission.body.needs_grammar
@@ -142,23 +142,24 @@ class Admissions:
         await self._context.loop_shares.wait_for_time(key_id, cost)
         return results
 
-    def _assign_pipelines(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
+    def assign_pipelines(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
         """The choices of one prompt share a pipeline, for its cache."""
-        choices: list[NewChoice] = []
+        choices, prompt_pipeline_id = [], None
         for record, encoded_record in records:
             request, prompt_count = record.request, len(record.request.prompt_token_ids)
             pipeline_id = self._backend.select_pipeline(prompt_count)
             if record.is_first_of_prompt:
-                pipeline_id = self._backend.follow_prefix(request, pipeline_id)
-            else:
-                pipeline_id, prompt_count = choices[-1].pipeline_id, 0
-            usage = Usage(int(record.choice_index == 0), prompt_count)
-            choices.append(
-                NewChoice(
-                    request.request_id, encoded_record, request.max_tokens, usage, pipeline_id
-                )
-            )
+                prompt_pipeline_id = self._backend.follow_prefix(request, pipeline_id)
+            choices.append(create_choice(record, encoded_record, prompt_pipeline_id))
         return choices
+
+
+def create_choice(record: RequestRecord, value: bytes, pipeline_id: int | None) -> NewChoice:
+    """`value` is the encoded `record`."""
+    request = record.request
+    prompt_count = len(request.prompt_token_ids) if record.is_first_of_prompt else 0
+    usage = Usage(int(record.choice_index == 0), prompt_count)
+    return NewChoice(request.request_id, value, request.max_tokens, usage, pipeline_id)
 
 
 def _encode_records(admission: Admission, model: Model) -> list[tuple[RequestRecord, bytes]]:

@@ -39,6 +39,7 @@ class Admission(msgspec.Struct, frozen=True, kw_only=True):
     created_unix_s: int
     history: list[JsonObject]  # the conversation of `previous_response_id`
     echoed_fields: JsonObject  # parameters that a response object repeats as they were sent
+    is_batch_line: bool = False
 
 
 def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
@@ -52,7 +53,8 @@ def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
 def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
     body, key, manifest, tokenizer = admission.body, admission.key, model.manifest, model.tokenizer
     max_choice_tokens = _get_max_choice_tokens(body, model)
-    is_background = isinstance(body, ResponseBody) and body.background
+    is_background = admission.is_batch_line or (isinstance(body, ResponseBody) and body.background)
+    is_batch = key.priority == "batch" or body.service_tier in BATCH_SERVICE_TIERS
     stop_token_ids = body.list_stop_token_ids(model)
     prompts, details = _encode_prompts(admission, model)
     stop_strings = body.get_stop_strings() + ([] if body.ignore_eos else tokenizer.stop_strings)
@@ -91,7 +93,7 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
             sampling_options=options,
             stop_token_ids=stop_token_ids,
             cache_group=key.cache_scope,
-            is_batch=key.priority == "batch" or body.service_tier in BATCH_SERVICE_TIERS,
+            is_batch=is_batch or admission.is_batch_line,
         )
         record = RequestRecord(
             api=admission.api,

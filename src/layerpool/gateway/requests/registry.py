@@ -127,7 +127,7 @@ class GenerationRegistry:
         """End the reservations of a completion's choices."""
         state = await self.change_request("release", request_id, key, ("completion", "chat"))
         assert state is not None
-        record = await self._read_record(request_id, state)
+        record = await self.read_record(request_id, state)
         choice_ids = [get_choice_id(request_id, i) for i in range(1, record.choice_count)]
         await asyncio.gather(*(self._call_ledger(Access("release", x, key.id)) for x in choice_ids))
 
@@ -257,11 +257,11 @@ class GenerationRegistry:
         if known := known or self.table.find_generation(request_id):
             return known.record, state
         self.table.check_memory(key.id)
-        record = await self._read_record(request_id, state)
-        self._check_record(record)
+        record = await self.read_record(request_id, state)
+        self.check_record(record)
         return record, state
 
-    async def _read_record(self, request_id: str, state: RequestState) -> RequestRecord:
+    async def read_record(self, request_id: str, state: RequestState) -> RequestRecord:
         """A store error also fails the reads in the queue, so none waits for two timeouts."""
         previous_error = self._lookup_error
         async with self._lookup_semaphores[state.key_id]:
@@ -278,7 +278,7 @@ class GenerationRegistry:
             await self._api_keys.loop_shares.wait_for_time(state.key_id, cost)
             return _RECORD_DECODER.decode(value)
 
-    def _check_record(self, record: RequestRecord) -> None:
+    def check_record(self, record: RequestRecord) -> None:
         model = self.context.model
         digests = record.model_digest, record.tokenizer_digest
         if digests != (model.manifest.digest, model.tokenizer_digest):
@@ -321,10 +321,10 @@ class GenerationRegistry:
         try:
             while True:
                 with contextlib.suppress(StoreUnavailableError):
-                    record = await self._read_record(request_id, state)
+                    record = await self.read_record(request_id, state)
                     break
                 await asyncio.sleep(STORE_RETRY_DELAY_S)
-            self._check_record(record)
+            self.check_record(record)
             self._activate_generation(record).apply_update(self._assignments[request_id])
         except ApiError as error:
             report = Report(request_id, 0, "failed", failure=Failure(error.code, str(error)))
