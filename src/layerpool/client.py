@@ -81,9 +81,12 @@ class KeyedRequester:
         self, session: aiohttp.ClientSession, method: str, url: str, path: str, **options: Any
     ) -> aiohttp.ClientResponse:
         context = await self._get_context(session, url) if url.startswith("https:") else True
+        headers = dict(self._headers)
+        if isinstance(options.get("data"), aiohttp.FormData):
+            del headers["Content-Type"]  # the form's has its boundary
         try:
             return await session.request(
-                method, url + path, headers=self._headers, ssl=context, **options
+                method, url + path, headers=headers, ssl=context, **options
             )
         except aiohttp.ClientConnectorCertificateError:
             self._contexts.pop(url, None)  # the server restarted with another certificate

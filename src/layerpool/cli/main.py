@@ -7,7 +7,17 @@ from typing import Annotated
 import typer
 
 from layerpool import __version__
-from layerpool.cli import admin, chat, coordinator, model, service, simulation, testbed, worker
+from layerpool.cli import (
+    admin,
+    batch,
+    chat,
+    coordinator,
+    model,
+    service,
+    simulation,
+    testbed,
+    worker,
+)
 from layerpool.cli.process_title import hide_secret_arguments
 from layerpool.desktop.logs import LogLevel, configure_logging
 from layerpool.errors import LayerpoolError
@@ -44,7 +54,7 @@ def create_app() -> typer.Typer:
     # Pretty tracebacks can print local variables, which hold prompts and keys.
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     app.callback()(_apply_global_options)
-    for module in (coordinator, worker, service, admin, chat, model, testbed, simulation):
+    for module in (coordinator, worker, service, admin, chat, batch, model, testbed, simulation):
         module.register_commands(app)
     return app
 

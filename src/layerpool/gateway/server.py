@@ -15,6 +15,9 @@ from aiohttp.log import server_logger
 from layerpool.environment import get_unix_time_s
 from layerpool.gateway.admin import AdminApi
 from layerpool.gateway.backend import PoolBackend
+from layerpool.gateway.batches.batches_api import BatchesApi
+from layerpool.gateway.batches.files_api import FilesApi
+from layerpool.gateway.batches.supervisor import BatchSupervisor
 from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
 from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
@@ -70,6 +73,7 @@ async def serve_gateway(
     stall_timeout_s = settings.stall_timeout_s
     registry = GenerationRegistry(backend, store, model, api_keys, metrics, settings)
     admissions = Admissions(registry)
+    batches = BatchSupervisor(registry, admissions, api_keys, settings)
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
     public_routes = [*get_dashboard_routes(), create_authority_route(https, api_keys)]
@@ -97,6 +101,8 @@ async def serve_gateway(
         [
             *CompletionsApi(registry, admissions, event_streams, model_name).get_routes(),
             *ResponsesApi(registry, admissions, event_streams, model_name).get_routes(),
+            *FilesApi(store, api_keys, settings).get_routes(),
+            *BatchesApi(store, model, api_keys, settings).get_routes(),
             *_get_model_routes(model.manifest),
             *AdminApi(backend, api_keys, metrics, get_worker_token).get_routes(),
             *public_routes,
@@ -117,6 +123,7 @@ async def serve_gateway(
                     tasks.create_task(connections.accept_forever(listener, runner.server))
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
+                tasks.create_task(batches.supervise_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
                 tasks.create_task(metrics.sample_forever(backend.is_ready))

@@ -1,0 +1,146 @@
+"""Calls the routes of files and batches on the first coordinator that answers."""
+
+from __future__ import annotations
+
+import contextlib
+import hashlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+
+from layerpool.cli.access import CONNECT_TIMEOUT_S, PoolAccess
+from layerpool.client import KeyedRequester, read_error_message
+from layerpool.errors import LayerpoolError
+
+READ_TIMEOUT_S = 60.0
+DIGEST_FIELD = "layerpool_input_sha256"  # in a batch's metadata
+
+Batch = dict[str, Any]
+
+T = TypeVar("T")
+
+
+class NoCoordinatorError(LayerpoolError):
+    """No coordinator has answered, so a later attempt can succeed."""
+
+
+class _FileError(LayerpoolError):
+    def __init__(self, action: str, path: Path, error: OSError) -> None:
+        super().__init__(f"cannot {action} {path}: {error.strerror}")
+
+
+@contextlib.asynccontextmanager
+async def open_batch_client(pool: PoolAccess) -> AsyncIterator[BatchClient]:
+    timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
+    async with aiohttp.ClientSession(timeout=timeout) as session:
+        yield BatchClient(pool, session)
+
+
+class BatchClient:
+    def __init__(self, pool: PoolAccess, session: aiohttp.ClientSession) -> None:
+        self._urls = list(pool.urls)  # the last one that has answered comes first
+        self._requester = KeyedRequester(pool.key)
+        self._session = session
+
+    async def retrieve_batch(self, batch_id: str) -> Batch:
+        path = f"/v1/batches/{batch_id}"
+        return await self._try_urls(lambda url: self._fetch_json("GET", url, path))
+
+    async def list_batches(self) -> list[Batch]:
+        return await self._try_urls(self._list_batches)
+
+    async def submit_file(self, path: Path, window: str, is_new: bool) -> tuple[Batch, bool]:
+        """Return the batch, and whether it is new. Without `is_new`, equal content shares one."""
+        try:
+            with path.open("rb") as file:
+                digest = hashlib.file_digest(file, "sha256").hexdigest()
+        except OSError as error:
+            raise _FileError("read", path, error) from error
+        earlier_ids = [batch["id"] for batch in await self.list_batches()]
+
+        async def submit_to(url: str) -> Batch:
+            """An attempt whose answer was lost may have created the batch."""
+            for batch in await self._list_batches(url):
+                is_excluded = is_new and batch["id"] in earlier_ids
+                if (batch["metadata"] or {}).get(DIGEST_FIELD) == digest and not is_excluded:
+                    return batch
+            with path.open("rb") as file:
+                form = aiohttp.FormData({"purpose": "batch"})
+                form.add_field("file", file, filename=path.name)
+                uploaded = await self._fetch_json("POST", url, "/v1/files", data=form)
+            body = {
+                "input_file_id": uploaded["id"],
+                "endpoint": uploaded["endpoint"],
+                "completion_window": window,
+                "metadata": {DIGEST_FIELD: digest},
+            }
+            return await self._fetch_json("POST", url, "/v1/batches", json=body)
+
+        batch = await self._try_urls(submit_to)
+        return batch, batch["id"] not in earlier_ids
+
+    async def download_file(self, file_id: str | None, path: Path) -> None:
+        """Replace `path` once the whole file has arrived. Without `file_id` it becomes empty."""
+        partial_path = path.with_name(f"{path.name}.partial")
+
+        def append_data(data: bytes, mode: str = "ab") -> None:
+            try:
+                with partial_path.open(mode) as file:
+                    file.write(data)
+            except OSError as error:
+                raise _FileError("write", partial_path, error) from error
+
+        async def download_from(url: str) -> None:
+            append_data(b"", "wb")
+            if file_id is not None:
+                async with await self._send_request(
+                    "GET", url, f"/v1/files/{file_id}/content"
+                ) as response:
+                    async for data in response.content.iter_any():
+                        append_data(data)
+
+        try:
+            await self._try_urls(download_from)
+            partial_path.replace(path)
+        except OSError as error:
+            raise _FileError("write", path, error) from error
+        finally:
+            partial_path.unlink(missing_ok=True)
+
+    async def _list_batches(self, url: str) -> list[Batch]:
+        batches: list[Batch] = []
+        while True:
+            query = {"limit": "100"} | ({"after": batches[-1]["id"]} if batches else {})
+            page = await self._fetch_json("GET", url, "/v1/batches", params=query)
+            batches += page["data"]
+            if not page["has_more"]:
+                return batches
+
+    async def _try_urls(self, call: Callable[[str], Awaitable[T]]) -> T:
+        errors = []
+        for url in list(self._urls):
+            try:
+                return await call(url)
+            except (aiohttp.ClientError, OSError) as error:
+                errors.append(f"{url}: {error or type(error).__name__}")
+                self._urls.append(self._urls.pop(0))
+        raise NoCoordinatorError(f"no coordinator is available ({'; '.join(errors)})")
+
+    async def _fetch_json(self, method: str, url: str, path: str, **options: Any) -> Batch:
+        async with await self._send_request(method, url, path, **options) as response:
+            result: Batch = await response.json()
+            return result
+
+    async def _send_request(
+        self, method: str, url: str, path: str, **options: Any
+    ) -> aiohttp.ClientResponse:
+        response = await self._requester.send_request(self._session, method, url, path, **options)
+        if response.status == 200:
+            return response
+        async with response:
+            message = await read_error_message(response)
+        if response.status in (500, 502, 503, 504):
+            raise aiohttp.ClientError(message)
+        raise LayerpoolError(message)

@@ -1,0 +1,208 @@
+"""The routes of `/v1/files`."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from typing import Annotated, Literal
+
+import msgspec
+from aiohttp import BodyPartReader, web
+from aiohttp.http import HttpProcessingError
+
+from layerpool.environment import get_unix_time_s
+from layerpool.errors import LayerpoolError
+from layerpool.gateway.batches import layout
+from layerpool.gateway.batches.collector import delete_file
+from layerpool.gateway.batches.layout import Content, FileRecord
+from layerpool.gateway.batches.pages import ExpiresAfter, create_page
+from layerpool.gateway.batches.parts import PART_BYTES, read_content
+from layerpool.gateway.batches.upload import Upload, check_file_size
+from layerpool.gateway.bodies import BODY_TIMEOUT_S
+from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S
+from layerpool.gateway.http import ApiError, ParameterError, convert_fields, create_json_response
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.ledger.retention import Retention
+from layerpool.models.interface import JsonObject
+from layerpool.settings import PoolSettings
+from layerpool.store.interface import Store
+
+MAX_KEY_UPLOAD_COUNT = 4  # that a gateway reads at once; each holds up to about 20 MB
+MAX_FORM_BYTES = 2**16  # of all but the file
+MAX_FIELD_BYTES = 256
+MAX_FILENAME_LENGTH = 255
+
+_EXPIRY_FIELDS = {"expires_after[anchor]": "anchor", "expires_after[seconds]": "seconds"}
+
+
+class _ListQuery(msgspec.Struct):
+    after: str | None = None
+    limit: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 10_000
+    order: Literal["asc", "desc"] = "desc"
+    purpose: str | None = None
+
+
+class _ExpiryForm(msgspec.Struct):
+    expires_after: ExpiresAfter
+
+
+def _describe_file(record: FileRecord) -> JsonObject:
+    return {
+        "id": record.content.file_id,
+        "object": "file",
+        "bytes": record.content.size_bytes,
+        "created_at": int(record.created_unix_s),
+        "expires_at": int(record.created_unix_s + record.retention_s),
+        "filename": record.filename,
+        "purpose": record.purpose,
+        "endpoint": record.endpoint or None,
+        "status": "processed",
+        "status_details": None,
+    }
+
+
+async def _read_chunks(part: BodyPartReader) -> AsyncIterator[bytes]:
+    while not part.at_eof():
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            chunk = await part.read_chunk(PART_BYTES)
+        yield chunk
+
+
+async def _read_field(part: BodyPartReader) -> str:
+    if part.name != "purpose" and part.name not in _EXPIRY_FIELDS:
+        raise ParameterError(ascii(part.name)[:100], "not supported", "unsupported_parameter")
+    data = b""
+    async for chunk in _read_chunks(part):
+        if len(data := data + chunk) > MAX_FIELD_BYTES:
+            raise ParameterError(part.name, f"larger than {MAX_FIELD_BYTES} bytes")
+    value = data.decode(errors="replace")
+    if part.name == "purpose" and value != "batch":
+        raise ParameterError("purpose", f"is {value!r}, but only 'batch' is supported")
+    return value
+
+
+class FilesApi:
+    def __init__(self, store: Store, api_keys: ApiKeys, settings: PoolSettings) -> None:
+        self._store = store
+        self._api_keys = api_keys
+        self._retention_s = Retention.from_settings(settings).background_s
+        self._commit_lock = asyncio.Lock()
+        self._upload_semaphores: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_KEY_UPLOAD_COUNT)
+        )
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/files", self._create_file),
+            web.get("/v1/files", self._list_files),
+            web.get("/v1/files/{id}", self._retrieve_file),
+            web.delete("/v1/files/{id}", self._delete_file),
+            web.get("/v1/files/{id}/content", self._send_own_content, allow_head=False),
+            web.get(
+                "/admin/keys/{key_id}/files/{id}/content",
+                self._send_revoked_content,
+                allow_head=False,
+            ),
+        ]
+
+    async def _create_file(self, request: web.Request) -> web.Response:
+        if request.content_type != "multipart/form-data":
+            raise ParameterError("body", "must be multipart/form-data with `purpose` and `file`")
+        check_file_size((request.content_length or 0) - MAX_FORM_BYTES)
+        upload = Upload(self._store, self._commit_lock)
+        try:
+            async with self._upload_semaphores[request[API_KEY].id]:
+                record = await self._read_form(request, upload)
+            await upload.publish_file(record)
+        except BaseException:
+            await asyncio.shield(upload.discard_parts())
+            raise
+        return create_json_response(_describe_file(record))
+
+    async def _read_form(self, request: web.Request, upload: Upload) -> FileRecord:
+        fields: dict[str, str] = {}
+        content: Content | None = None
+        filename = "upload"
+        try:
+            reader = await request.multipart()
+            while part := await asyncio.wait_for(reader.next(), BODY_TIMEOUT_S):
+                if not isinstance(part, BodyPartReader):
+                    raise ParameterError("body", "must not have nested parts")
+                if part.name in fields or (part.name == "file" and content):
+                    raise ParameterError(str(part.name), "occurs twice")
+                if part.name == "file":
+                    filename = (part.filename or filename).encode(errors="replace").decode()
+                    content = await upload.store_content(_read_chunks(part))
+                else:
+                    fields[str(part.name)] = await _read_field(part)
+        except TimeoutError:
+            raise ApiError(408, "timeout", f"body: no data for {BODY_TIMEOUT_S:g} s") from None
+        except (ValueError, AssertionError, HttpProcessingError, web.RequestPayloadError) as error:
+            problem = f"not valid multipart/form-data ({type(error).__name__})"
+            raise ParameterError("body", problem) from None
+        if content is None or "purpose" not in fields:
+            raise ParameterError("purpose" if content else "file", "is required")
+        retention_s = self._retention_s
+        if expiry := {name: fields[k] for k, name in _EXPIRY_FIELDS.items() if k in fields}:
+            form = convert_fields({"expires_after": expiry}, _ExpiryForm, is_strict=False)
+            retention_s = form.expires_after.seconds
+        return FileRecord(
+            content=content,
+            key_id=request[API_KEY].id,
+            filename=filename[:MAX_FILENAME_LENGTH],
+            purpose="batch",
+            endpoint=upload.validator.endpoint,
+            created_unix_s=get_unix_time_s(),
+            retention_s=retention_s,
+            expiry_s=await layout.read_uptime_s(self._store) + retention_s,
+        )
+
+    async def _list_files(self, request: web.Request) -> web.Response:
+        query = convert_fields(dict(request.query), _ListQuery, is_strict=False)
+        prefix = layout.get_file_key(request[API_KEY].id, "")
+        records = (await layout.read_values(self._store, prefix, FileRecord)).values()
+        files = [_describe_file(x) for x in records if query.purpose in (None, x.purpose)]
+        page = create_page(files, query.after, query.limit, query.order == "desc")
+        return create_json_response(page)
+
+    async def _read_own_file(self, request: web.Request) -> FileRecord:
+        key_id, file_id = request[API_KEY].id, request.match_info["id"]
+        return (await layout.read_file(self._store, key_id, file_id))[0]
+
+    async def _retrieve_file(self, request: web.Request) -> web.Response:
+        return create_json_response(_describe_file(await self._read_own_file(request)))
+
+    async def _delete_file(self, request: web.Request) -> web.Response:
+        await delete_file(self._store, await self._read_own_file(request))
+        file_id = request.match_info["id"]
+        return create_json_response({"id": file_id, "object": "file", "deleted": True})
+
+    async def _send_own_content(self, request: web.Request) -> web.StreamResponse:
+        return await self._send_content(request, (await self._read_own_file(request)).content)
+
+    async def _send_revoked_content(self, request: web.Request) -> web.StreamResponse:
+        """An administrator can save the results of a key that can no longer read them."""
+        key_id, file_id = request.match_info["key_id"], request.match_info["id"]
+        if not self._api_keys.is_revoked(key_id):
+            message = f"key {key_id[:100]!r} is not revoked; only the key itself reads its files"
+            raise ApiError(403, "key_not_revoked", message)
+        record, _ = await layout.read_file(self._store, key_id, file_id)
+        return await self._send_content(request, record.content)
+
+    async def _send_content(self, request: web.Request, content: Content) -> web.StreamResponse:
+        """After an error, the connection ends before `Content-Length`, which clients detect."""
+        response = web.StreamResponse(headers={"X-Accel-Buffering": "no"})
+        response.content_type = "application/octet-stream"
+        response.content_length = content.size_bytes
+        await response.prepare(request)
+        with contextlib.suppress(LayerpoolError, TimeoutError, ConnectionError):
+            async for data in read_content(self._store, content):
+                async with asyncio.timeout(request.app[WRITE_TIMEOUT_S]):
+                    await response.write(data)
+            return response
+        if request.transport is not None:
+            request.transport.abort()
+        return response

@@ -1,0 +1,143 @@
+"""Splits an input file into lines, and validates everything but their request bodies. No I/O."""
+
+from __future__ import annotations
+
+import codecs
+import hashlib
+import io
+import json
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+
+from layerpool.gateway.batches.layout import API_BY_ENDPOINT
+from layerpool.gateway.bodies import MAX_BODY_BYTES
+from layerpool.gateway.http import ParameterError
+
+MAX_LINE_COUNT = 50_000
+MAX_FILE_BYTES = 200 * 2**20
+MAX_CUSTOM_ID_LENGTH = 512
+
+
+class Line(NamedTuple):
+    line_index: int  # among the lines that are not blank
+    number: int  # as an editor shows it
+    text: str
+
+
+class Envelope(msgspec.Struct):
+    custom_id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_CUSTOM_ID_LENGTH)]
+    url: str
+    body: msgspec.Raw
+    method: Literal["POST"] = "POST"
+
+
+class _StreamField(msgspec.Struct):
+    stream: object = None
+
+
+class LineError(ParameterError):
+    def __init__(self, number: int, problem: str, code: str = "invalid_line") -> None:
+        super().__init__("file", f"line {number}: {problem}", code)
+
+
+class LineSplitter:
+    """Reads UTF-8, UTF-16 or UTF-32, with any line ending."""
+
+    def __init__(self) -> None:
+        self.line_count = 0
+        self._number = 1  # of the incomplete line
+        self._decoder: io.IncrementalNewlineDecoder | None = None
+        self._pieces: list[str] = []
+        self._length = 0  # of `_pieces`
+
+    def split_data(self, data: bytes) -> list[Line]:
+        """Empty `data` ends the file. The first call needs 4 bytes, unless the file has fewer."""
+        if self._decoder is None:
+            decoder = codecs.getincrementaldecoder(json.detect_encoding(data))("surrogateescape")
+            self._decoder = io.IncrementalNewlineDecoder(decoder, translate=True)
+        try:
+            text = self._decoder.decode(data, final=not data)
+        except UnicodeDecodeError as error:
+            problem = f"this line or a later one is not valid {error.encoding}: {error.reason}"
+            raise LineError(self._number, problem) from None
+        *texts, rest = (text if data else text + "\n").split("\n")
+        if texts:
+            texts[0], self._pieces, self._length = "".join([*self._pieces, texts[0]]), [], 0
+        lines = [line for line in map(self._create_line, texts) if line]
+        self._pieces.append(rest)
+        self._length += len(rest)
+        _check_line_size(self._number, self._length)
+        return lines
+
+    def _create_line(self, text: str) -> Line | None:
+        self._number += 1
+        text = text.strip().lstrip("\ufeff")  # concatenated files have several byte order marks
+        if text.startswith('"') and text.endswith('"'):  # a spreadsheet quotes the cell
+            text = text[1:-1].replace('""', '"')
+        if not text:
+            return None
+        self.line_count += 1
+        return Line(self.line_count - 1, self._number - 1, text)
+
+
+class FileValidator:
+    """Raises `ParameterError` at the first fault of an upload."""
+
+    def __init__(self) -> None:
+        self.endpoint = ""
+        self._splitter = LineSplitter()
+        self._numbers: dict[bytes, int] = {}  # of the lines, by the digest of their `custom_id`
+
+    @property
+    def line_count(self) -> int:
+        return self._splitter.line_count
+
+    def validate_data(self, data: bytes) -> None:
+        """Takes the same `data` as `LineSplitter.split_data`."""
+        for line in self._splitter.split_data(data):
+            self._validate_line(line)
+        if not (data or self.line_count):
+            raise ParameterError("file", "has no request", "empty_file")
+
+    def _validate_line(self, line: Line) -> None:
+        if line.line_index >= MAX_LINE_COUNT:
+            problem = f"the file has more than {MAX_LINE_COUNT} requests; split it"
+            raise LineError(line.number, problem, "too_many_lines")
+        envelope = parse_envelope(line)
+        self.endpoint = self.endpoint or envelope.url
+        if envelope.url not in API_BY_ENDPOINT:
+            problem = f"url is {envelope.url[:100]!r}; expected one of {', '.join(API_BY_ENDPOINT)}"
+            raise LineError(line.number, problem, "invalid_url")
+        if envelope.url != self.endpoint:
+            problem = f"url is {envelope.url!r}, but the earlier lines have {self.endpoint!r}"
+            raise LineError(line.number, problem, "invalid_url")
+        try:
+            is_streamed = msgspec.json.decode(envelope.body, type=_StreamField).stream
+        except (msgspec.DecodeError, RecursionError) as error:
+            raise LineError(line.number, f"body: {error}") from None
+        if is_streamed:
+            raise LineError(line.number, "body.stream must be false or absent in a batch")
+        digest = hashlib.blake2b(envelope.custom_id.encode(), digest_size=16).digest()
+        if (number := self._numbers.setdefault(digest, line.number)) != line.number:
+            problem = f"custom_id {envelope.custom_id[:100]!r} is also that of line {number}"
+            raise LineError(line.number, problem, "duplicate_custom_id")
+
+
+def parse_envelope(line: Line) -> Envelope:
+    try:
+        data = line.text.encode()
+    except UnicodeEncodeError as error:
+        problem = f"character {error.start + 1} is not valid UTF-8; save the file as UTF-8"
+        raise LineError(line.number, problem) from None
+    _check_line_size(line.number, len(data))
+    try:
+        return msgspec.json.decode(data, type=Envelope)
+    except (msgspec.DecodeError, RecursionError) as error:
+        expected = "each line must be one JSON object with custom_id, url and body"
+        raise LineError(line.number, f"{str(error)[:200]}; {expected}") from None
+
+
+def _check_line_size(number: int, size_bytes: int) -> None:
+    if size_bytes > MAX_BODY_BYTES:
+        raise LineError(number, f"larger than {MAX_BODY_BYTES} bytes", "request_too_large")

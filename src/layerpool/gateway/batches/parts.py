@@ -1,0 +1,60 @@
+"""Converts between a file's bytes and its compressed parts in the store."""
+
+from __future__ import annotations
+
+import asyncio
+import zlib
+from collections.abc import AsyncIterator
+
+from layerpool.gateway.batches import layout
+from layerpool.gateway.batches.layout import Content
+from layerpool.store.interface import Store
+
+PART_BYTES = 63 * 2**10  # stays below 64 KiB even if zlib cannot compress it
+COMMIT_PART_COUNT = 4  # a slow link between etcd's members passes them within their timeouts
+READ_PART_COUNT = 8
+COMPRESSION_LEVEL = 1
+
+
+class PartEncoder:
+    """Appends to `content`. The caller stores the parts, and then the new `content`."""
+
+    def __init__(self, content: Content) -> None:
+        self.content = content
+        self._buffer = bytearray()
+
+    @property
+    def has_full_commit(self) -> bool:
+        return len(self._buffer) >= COMMIT_PART_COUNT * PART_BYTES
+
+    def append_data(self, data: bytes) -> None:
+        self._buffer += data
+
+    async def take_parts(self) -> dict[str, bytes]:
+        """Return the parts of one commit by store key, or none if the buffer is empty."""
+        data = bytes(self._buffer[: COMMIT_PART_COUNT * PART_BYTES])
+        if not data:
+            return {}
+        del self._buffer[: len(data)]
+        parts, old = await asyncio.to_thread(_compress_parts, data), self.content
+        self.content = Content(
+            old.file_id, old.part_count + len(parts), old.size_bytes + len(data), old.line_count
+        )
+        return {layout.get_part_key(old.file_id, i): x for i, x in enumerate(parts, old.part_count)}
+
+
+async def read_content(store: Store, content: Content) -> AsyncIterator[bytes]:
+    """Raises `StoreUnavailableError`, or `ApiError` if the file is deleted meanwhile."""
+    for start in range(0, content.part_count, READ_PART_COUNT):
+        indexes = range(start, min(start + READ_PART_COUNT, content.part_count))
+        store_keys = [layout.get_part_key(content.file_id, index) for index in indexes]
+        for entry in await asyncio.gather(*map(store.get, store_keys)):
+            if entry is None:
+                raise layout.create_not_found_error("file", content.file_id)
+            yield zlib.decompress(entry.value)
+            await asyncio.sleep(0)
+
+
+def _compress_parts(data: bytes) -> list[bytes]:
+    starts = range(0, len(data), PART_BYTES)
+    return [zlib.compress(data[i : i + PART_BYTES], COMPRESSION_LEVEL) for i in starts]

@@ -1,0 +1,209 @@
+"""Takes one batch from its stored record to its end. Any error only needs a new `BatchRun`."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass
+
+from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.gateway.batches import layout
+from layerpool.gateway.batches.feeder import Feeder
+from layerpool.gateway.batches.layout import BatchRecord, BatchStatus, Ticket
+from layerpool.gateway.batches.lines import Line, LineSplitter, parse_envelope
+from layerpool.gateway.batches.parts import read_content
+from layerpool.gateway.batches.results import LineLabel, ResultWriter, render_answer
+from layerpool.gateway.http import ApiError
+from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.requests.errors import convert_failure
+from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.ledger.requests import Request
+from layerpool.ledger.service import LedgerService
+from layerpool.models.interface import JsonObject
+from layerpool.protocol.ledger import Failure, RequestPhase
+
+COLLECTION_INTERVAL_S = 0.1
+SAVE_INTERVAL_S = 1.0
+OPEN_STEP_LINE_COUNT = 256
+MAX_UNSAVED_LINE_COUNT = 512
+MAX_FINISHED_LINE_COUNT = 512  # whose results are not written; the admissions then pause
+RENDER_LINE_COUNT = 16  # whose reads of the store overlap
+
+_CANCELLATION = Failure("batch_cancelled", "the batch was cancelled before this request ended")
+_EXPIRY = Failure("batch_expired", "the completion window ended before this request")
+_REVOCATION = Failure("invalid_api_key", "the API key was revoked")
+_MODEL_CHANGE = Failure("model_changed", "the pool's model has changed; send the request again")
+
+
+@dataclass
+class _StartedLine:
+    label: LineLabel
+    requests: list[Request]
+    error: ApiError | Failure | None = None
+
+    @property
+    def is_completed(self) -> bool:
+        phases = [request.state.phase for request in self.requests]
+        return bool(phases) and all(phase is RequestPhase.COMPLETED for phase in phases)
+
+    def find_error(self) -> ApiError | Failure | None:
+        failures = (request.state.failure for request in self.requests)
+        return self.error or next(map(convert_failure, filter(None, failures)), None)
+
+
+class BatchRun:
+    def __init__(
+        self,
+        batch: BatchRecord,
+        get_ticket: Callable[[], Ticket],
+        service: LedgerService,
+        feeder: Feeder,
+        registry: GenerationRegistry,
+        api_keys: ApiKeys,
+    ) -> None:
+        self._get_ticket = get_ticket
+        self._service = service
+        self._feeder = feeder
+        self._registry = registry
+        self._api_keys = api_keys
+        self._writer = ResultWriter(service, batch)
+        self._clock = service.ledger.clock
+        self._lines: dict[int, _StartedLine] = {}  # by index
+        self._finished_count = 0  # of `_lines`, as last counted
+
+    async def run_batch(self) -> None:
+        """Raises `StoreUnavailableError`."""
+        writer, batch = self._writer, self._writer.batch
+        for line_index in batch.saved_indexes:
+            await writer.delete_requests(await self._feeder.load_requests(batch, line_index))
+        if batch.status == "validating":
+            deadline_s, now_s = self._clock.uptime_s + batch.window_s, get_unix_time_s()
+            writer.update_batch(status="in_progress", deadline_s=deadline_s, started_unix_s=now_s)
+        if self._find_ending() is None:
+            await self._run_lines()
+        batch = writer.batch
+        if batch.open_indexes or batch.end_index < batch.input.line_count:
+            ending = self._find_ending()
+            assert ending is not None
+            writer.update_batch(ending=ending)
+            await self._end_lines(ending[1])
+        writer.end_batch(self._get_ticket().cancelling_unix_s)
+        await self._service.wait_for_commit()
+
+    def _find_ending(self) -> tuple[BatchStatus, Failure] | None:
+        """Return why the lines without a result will get none. Each of these causes persists."""
+        batch = self._writer.batch
+        if batch.ending:
+            return batch.ending
+        if self._get_ticket().cancelling_unix_s is not None:
+            return "cancelled", _CANCELLATION
+        if self._api_keys.is_revoked(batch.key_id):
+            return "failed", _REVOCATION
+        if batch.model_id != layout.get_model_id(self._registry.context.model):
+            return "failed", _MODEL_CHANGE
+        if batch.deadline_s is not None and self._clock.uptime_s >= batch.deadline_s:
+            return "expired", _EXPIRY
+        return None
+
+    async def _read_unfinished_lines(self) -> AsyncIterator[tuple[Line, bool]]:
+        """Yield each line without a result, and whether it may have requests."""
+        batch, splitter = self._writer.batch, LineSplitter()
+        open_indexes = set(batch.open_indexes)
+        chunks = read_content(self._registry.context.store, batch.input)
+        while True:
+            data = await anext(chunks, b"")
+            for line in splitter.split_data(data):
+                if line.line_index >= batch.end_index or line.line_index in open_indexes:
+                    yield line, line.line_index in open_indexes
+            if not data:
+                return
+
+    async def _run_lines(self) -> None:
+        """Return once every line has a saved result, or the batch must end."""
+        writer, saved_s = self._writer, get_time_s()
+        admissions = asyncio.create_task(self._admit_lines())
+        try:
+            while self._find_ending() is None and (self._lines or not admissions.done()):
+                await asyncio.sleep(COLLECTION_INTERVAL_S)
+                if admissions.done():
+                    admissions.result()
+                lines = [x for x in self._lines.values() if x.is_completed or x.find_error()]
+                self._finished_count = len(lines)
+                await self._write_results(lines)
+                if get_time_s() - saved_s >= SAVE_INTERVAL_S:
+                    saved_s = get_time_s()
+                    reason = self._feeder.get_wait_reason(writer.batch.key_id)
+                    if reason != writer.batch.wait_reason:
+                        writer.update_batch(wait_reason=reason)
+                    if writer.unsaved_count:
+                        await writer.save_results()
+        finally:
+            admissions.cancel()
+            await asyncio.wait([admissions])
+            error = None if admissions.cancelled() else admissions.exception()
+        if error is not None:
+            raise error
+        await writer.save_results()
+
+    async def _admit_lines(self) -> None:
+        writer, feeder = self._writer, self._feeder
+        async for line, is_open in self._read_unfinished_lines():
+            index = line.line_index
+            while self._finished_count >= MAX_FINISHED_LINE_COUNT:
+                await asyncio.sleep(COLLECTION_INTERVAL_S)
+            if index >= writer.batch.end_index:
+                writer.open_lines(index + OPEN_STEP_LINE_COUNT)
+            requests = await feeder.load_requests(writer.batch, index) if is_open else []
+            started = _StartedLine(_create_label(line), requests)
+            try:
+                started.requests = await feeder.admit_line(writer.batch, line, requests)
+            except ApiError as error:
+                error.__traceback__ = error.__context__ = None  # they refer to the body
+                started.error = error
+                self._finished_count += 1
+                await asyncio.sleep(0)
+            self._lines[index] = started
+
+    async def _end_lines(self, failure: Failure) -> None:
+        """Give each remaining line its result: its answer if that is complete, or `failure`."""
+        writer, ledger = self._writer, self._service.ledger
+        for started in self._lines.values():
+            for request in started.requests:
+                ledger.cancel_request(request)
+        self._lines.clear()
+        async for line, is_open in self._read_unfinished_lines():
+            index = line.line_index
+            if index >= writer.batch.end_index:
+                writer.open_lines(index + MAX_UNSAVED_LINE_COUNT)
+            requests = await self._feeder.load_requests(writer.batch, index) if is_open else []
+            started = _StartedLine(_create_label(line), requests)
+            if not started.is_completed:
+                started.error = failure
+            await self._write_results([started])
+        await writer.save_results()
+
+    async def _write_results(self, lines: list[_StartedLine]) -> None:
+        writer = self._writer
+        if any(request.pending_save_count for line in lines for request in line.requests):
+            await self._service.wait_for_commit()  # the answers are read from the store
+        for start in range(0, len(lines), RENDER_LINE_COUNT):
+            group = lines[start : start + RENDER_LINE_COUNT]
+            results = await asyncio.gather(*map(self._render_result, group))
+            for line, result in zip(group, results, strict=True):
+                if isinstance(result, dict):
+                    await writer.add_answer(line.label, line.requests, result)
+                else:
+                    await writer.add_error(line.label, line.requests, result)
+                self._lines.pop(line.label.line_index, None)
+            if writer.unsaved_count >= MAX_UNSAVED_LINE_COUNT:
+                await writer.save_results()
+
+    async def _render_result(self, line: _StartedLine) -> JsonObject | ApiError | Failure:
+        try:
+            return line.find_error() or await render_answer(self._registry, line.requests)
+        except ApiError as error:
+            return error
+
+
+def _create_label(line: Line) -> LineLabel:
+    return LineLabel(line.line_index, line.number, parse_envelope(line).custom_id)

@@ -1,0 +1,66 @@
+import asyncio
+import json
+import signal
+import subprocess
+import sys
+
+from tests.batches.client import check_answers, create_line, create_lines, encode_lines
+from tests.gateway.test_third_party_clients import run_node_script
+
+
+def parse_results(text):
+    return {result["custom_id"]: result for result in map(json.loads, text.splitlines())}
+
+
+async def start_command(user, *arguments):
+    urls = "--url", "http://127.0.0.1:1", "--url", user.gateway.url
+    command = sys.executable, "-m", "layerpool", "batch", *arguments, *urls, "--key", user.secret
+    return await asyncio.create_subprocess_exec(
+        *command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    )
+
+
+async def run_command(user, *arguments):
+    process = await start_command(user, *arguments)
+    return (await process.communicate())[0].decode(), process.returncode
+
+
+async def test_the_package_for_node_runs_a_batch(user, tmp_path):
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(3)))
+    script = "../batches/openai_batch.cjs"
+    output = await asyncio.to_thread(
+        run_node_script, script, f"{user.gateway.url}/v1", user.secret, path
+    )
+    answers = parse_results(output)
+    assert len(answers) == 3
+    check_answers(answers, 5)
+    assert not (await user.sdk.files.list()).data
+
+
+async def test_an_interrupted_command_attaches_again(user, gateway, tmp_path):
+    lines = [*create_lines(3), create_line(3, top_p=7)]
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(lines))
+    gateway.backend.token_limit = 0
+    process = await start_command(user, "run", path)
+    assert (await process.stdout.readline()).startswith(b"Submitted batch_")
+    process.send_signal(signal.SIGINT)
+    assert b"Traceback" not in (await process.communicate())[0]
+    gateway.backend.token_limit = 5
+
+    output, exit_code = await run_command(user, "run", path)
+    [batch] = (await user.sdk.batches.list()).data
+    assert exit_code == 1
+    assert f"Attached to {batch.id}" in output
+    assert "night.errors.jsonl" in output
+    answers = parse_results((tmp_path / "night.output.jsonl").read_text())
+    assert len(answers) == 3
+    check_answers(answers, 5)
+    assert list(parse_results((tmp_path / "night.errors.jsonl").read_text())) == ["r3"]
+    assert "completed: 3 of 4 done, 1 failed" in (await run_command(user, "list"))[0]
+
+
+async def test_the_command_names_a_bad_line(user, tmp_path):
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)) + b"{")
+    output, exit_code = await run_command(user, "run", path)
+    assert (exit_code, output.startswith("error: file: line 3: ")) == (1, True)
+    assert not list(tmp_path.glob("night.*.jsonl*"))
