@@ -1,5 +1,6 @@
 // The page while a key is signed in: polls the coordinator, and shows the selected view.
 
+import { BatchesView } from "./batches_view.js";
 import { ChatView } from "./chat_view.js";
 import { discardDialogs } from "./dialogs.js";
 import { getElement, moveFocus, render } from "./dom.js";
@@ -13,11 +14,13 @@ import { interpretHealth, interpretReadiness } from "./summary_view.js";
 
 const POLL_INTERVAL_MS = 1000;
 const KEYS_POLL_INTERVAL_MS = 10000;
+const BATCHES_POLL_INTERVAL_MS = 3000;
 const STALE_TIMEOUT_MS = 3000; // a request that takes longer continues, but the data is marked
-const VIEW_NAMES = ["pool", "keys", "chat"];
+const VIEW_NAMES = ["pool", "batches", "keys", "chat"];
 const DATA_ELEMENT_IDS = [
   "model", "summary", "diagnoses", "throughput", "gap", "nodes", "pipelines", "moves",
-  "transfers", "outages", "history-note", "key-table", "keys-error", "usage",
+  "transfers", "outages", "history-note", "key-table", "keys-error", "usage", "batch-table",
+  "batches-error",
 ];
 
 export function showHealth({ label, className }) {
@@ -30,11 +33,12 @@ export class Session {
   #isAdmin;
   #reportInvalidKey;
   #poolView;
+  #batchesView;
   #keysView;
   #chatView;
   #viewName = null;
   #lastDataUnixS = null;
-  #keysTimer;
+  #viewTimer;
   #isClosed = false;
 
   constructor(api, isAdmin, reportInvalidKey) {
@@ -42,6 +46,7 @@ export class Session {
     this.#isAdmin = isAdmin;
     this.#reportInvalidKey = reportInvalidKey;
     this.#poolView = new PoolView(api);
+    this.#batchesView = new BatchesView(api);
     this.#keysView = new KeysView(api);
     this.#chatView = new ChatView(api);
     getElement("views").hidden = !isAdmin;
@@ -56,7 +61,7 @@ export class Session {
   close(mayResume = false) {
     this.#isClosed = true;
     window.onhashchange = window.onresize = null;
-    clearInterval(this.#keysTimer);
+    clearInterval(this.#viewTimer);
     this.#api.close();
     this.#chatView.close(mayResume);
     getElement("node-filter").value = "";
@@ -77,11 +82,16 @@ export class Session {
       getElement(`${name}-view`).hidden = name !== this.#viewName;
       getElement(`${name}-link`).ariaCurrent = name === this.#viewName ? "page" : null;
     }
-    clearInterval(this.#keysTimer);
+    clearInterval(this.#viewTimer);
     if (this.#viewName === "keys") {
       const refreshKeys = () => this.#keysView.refreshKeys();
       refreshKeys();
-      this.#keysTimer = setInterval(refreshKeys, KEYS_POLL_INTERVAL_MS);
+      this.#viewTimer = setInterval(refreshKeys, KEYS_POLL_INTERVAL_MS);
+    }
+    if (this.#viewName === "batches") {
+      const refreshBatches = () => this.#batchesView.refreshBatches();
+      refreshBatches();
+      this.#viewTimer = setInterval(refreshBatches, BATCHES_POLL_INTERVAL_MS);
     }
     if (this.#viewName === "chat") {
       getElement("chat-input").focus();
