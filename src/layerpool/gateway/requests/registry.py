@@ -245,12 +245,15 @@ class GenerationRegistry:
         known = self.table.find_generation(request_id)
         access = Access("read", request_id, key.id)
         if known and known.state and known.state.key_id == key.id and is_streamed:
-            state: RequestState | None = known.state
+            state: RequestState | None = None
             with contextlib.suppress(StoreUnavailableError):
                 if known.record.api == "response":  # it may have been deleted
                     state = await self._call_ledger(access)
                 elif self._ledger.is_connected:
                     state = await self._call_ledger(access, OPTIONAL_READ_TIMEOUT_S)
+            if state is None and known.has_ended:  # a later report restarts its retention time
+                known.set_status(known.status)
+            state = state or known.state
         else:
             state = await self._call_ledger(access)
         assert state is not None
