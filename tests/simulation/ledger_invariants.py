@@ -250,7 +250,7 @@ class LedgerChecker:
         pairs = zip(astuple(sum_usages(added)), astuple(sum_usages(removed)), strict=True)
         last_charge = Usage(*(x - y for x, y in pairs))  # of the requests that this commit deletes
         deleted_ids = old_states.keys() - states.keys()
-        known = [self._clients[x] for x in deleted_ids if x in self._clients]
+        known = [self._clients[x] for x in deleted_ids - self.exempt_ids if x in self._clients]
         is_in_bounds = (
             len(known) <= last_charge.request_count <= len(deleted_ids)
             and sum(len(client.prompt) for client in known) <= last_charge.prompt_token_count

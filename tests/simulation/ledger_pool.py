@@ -11,6 +11,7 @@ from layerpool.gateway.requests import generation
 from layerpool.ledger import layout, ledger, loader, requests
 from layerpool.ledger.accounts import KeyLimits, count_limited_tokens
 from layerpool.ledger.committer import HeadWriter
+from layerpool.protocol.ledger import RequestPhase
 from layerpool.simulation.clients import create_api_key
 from layerpool.simulation.store import STORE_HOST
 from layerpool.store.interface import StoreUnavailableError
@@ -145,6 +146,9 @@ class LedgerPool(SimulatedPool):
     def record_restoration(self):
         super().record_restoration()
         self.ledger_checker.record_restoration()
+        for client in self.clients:  # the backup may have only the first parts of its record
+            state = self.ledger_checker.states.get(client.request_id)
+            client.may_be_unknown |= state is None or state.phase is RequestPhase.DELETED
         for key_id, history in self._limit_history.items():
             create_api_key(self.store, key_id, **history[-1]._asdict())
 
