@@ -1,10 +1,12 @@
 """A request keeps its reserved tokens if the pool interrupts it, and releases them otherwise."""
 
 import asyncio
+import time
 
 import pytest
 from aiohttp import web
 
+from layerpool.client import SILENCE_TIMEOUT_S
 from layerpool.gateway.requests.output import Output
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from tests.gateway.events import join_text, read_event, read_events, read_json
@@ -21,7 +23,7 @@ from tests.gateway.key_client import (
 
 DAILY_LIMIT = 600
 MAX_TOKENS = DAILY_LIMIT - PROMPT_TOKEN_COUNT
-INTERRUPTIONS = ["kill", "stop", "stall", "isolation"]
+INTERRUPTIONS = ["kill", "stop", "stall", "isolation", "freeze"]
 
 pytestmark = pytest.mark.usefixtures("short_gateway_timeout")
 
@@ -53,6 +55,9 @@ async def interrupt_stream(client, start_gateway, other_gateway, cause):
         assert (await read_event(stream))["error"]["code"] == "stream_stalled"
     elif cause == "isolation":
         gateway.backend.is_cut_off = True
+        await client.close_stream(gateway, stream)
+    elif cause == "freeze":
+        time.sleep(SILENCE_TIMEOUT_S)  # blocks the gateway's event loop
         await client.close_stream(gateway, stream)
     else:
         await (gateway.kill() if cause == "kill" else gateway.stop())

@@ -12,7 +12,7 @@ from typing import Literal
 
 import msgspec
 
-from layerpool.environment import get_time_s
+from layerpool.environment import get_boot_time_s, get_time_s
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.http import ApiError
@@ -54,6 +54,7 @@ from layerpool.transport.tasks import TaskSet
 
 SUPERVISION_INTERVAL_S = 0.5
 SUPERVISION_BATCH_SIZE = 256  # generations between yields to the event loop
+MIN_FREEZE_S = 2.0  # a reconnecting client leaves a stream that is silent for slightly longer
 OPTIONAL_READ_TIMEOUT_S = 1.0  # for a request that can resume from memory
 FINAL_REPORT_TIMEOUT_S = 2.0
 MAX_KEY_LOOKUP_COUNT = 32  # requests of one key that are read from the store at once
@@ -93,6 +94,7 @@ class GenerationRegistry:
         )
         self._lookup_error: StoreUnavailableError | None = None  # the most recent one
         self._ready_s = get_time_s()  # when the pool last could generate tokens
+        self._supervised_s, self._freeze_end_s = get_boot_time_s(), -math.inf
         self._is_accepting = True  # until the pool's model changes, or the gateway stops
         backend.ledger.set_reporter(self)
 
@@ -162,8 +164,7 @@ class GenerationRegistry:
             generation.reader_count -= 1
             self._count_watchers(generation, -is_watcher)
             if generation.reader_count == 0:
-                is_pool_at_fault = self._backend.is_isolated() or not self._is_accepting
-                generation.stop_computation(is_interrupted=is_pool_at_fault)
+                generation.stop_computation(is_interrupted=self._has_failed_clients())
 
     @contextlib.asynccontextmanager
     async def attach_choices(
@@ -179,6 +180,17 @@ class GenerationRegistry:
             for choice in others:
                 readers.enter_context(self.attach_reader(choice))
             yield choices + others
+
+    def _has_failed_clients(self) -> bool:
+        """Whether a connection that closes now may have been left because of this gateway."""
+        self._detect_freeze()
+        was_frozen = get_boot_time_s() - self._freeze_end_s < MIN_FREEZE_S
+        return was_frozen or self._backend.is_isolated() or not self._is_accepting
+
+    def _detect_freeze(self) -> None:
+        if (now_s := get_boot_time_s()) - self._supervised_s > MIN_FREEZE_S:
+            self._freeze_end_s = now_s
+        self._supervised_s = now_s
 
     def _count_watchers(self, generation: Generation, change: int) -> None:
         generation.watcher_count += change
@@ -375,6 +387,7 @@ class GenerationRegistry:
     async def _supervise_generations(self) -> None:
         while True:
             await asyncio.sleep(SUPERVISION_INTERVAL_S)
+            self._detect_freeze()
             if self._backend.is_ready():
                 self._ready_s = get_time_s()
             for index, request_id in enumerate(list(self.table.active), 1):
