@@ -101,7 +101,9 @@ class LedgerChecker:
     def _check_committed_count(self, request_id, token_count):
         self._committed_counts[request_id] = max(self._committed_counts[request_id], token_count)
         granted_count = max(self._granted_counts[request_id], self._unstored_counts[request_id])
-        if token_count > granted_count:
+        # One commit can contain a grant and the deletion that follows it.
+        is_deleted = granted_count and request_id not in self.states
+        if token_count > granted_count and not is_deleted:
             self._fail("grant", f"{request_id} has {token_count} of {granted_count} tokens")
         self._pool.counts["exhausted_grant"] += token_count == granted_count
 
