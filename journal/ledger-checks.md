@@ -17,6 +17,8 @@ lost grant would equal the output's length, and a missing refund would pass.
 | 2 | A report that crossed the deletion of a background response was charged without a reservation. | The author had just fixed it too. |
 | 0, 54 | `stream_stalled` 0.7 s after an admission that had waited for a failover. | The timeout starts at the stored admission. |
 | 510 | A finished stream that was read from a gateway's memory, during a broken connection to the ledger, expired 5 s later with a retention of 6 s. | The gateway reports the read later. |
+| 666 | A resume never got a token. Its generation had become idle while it read the stored output, and still referred to the cancelled task. | Closing it clears the task. |
+| 804 | Wrong rule: one commit had a grant and the request's deletion, so the store never showed the grant. | A deleted request's committed tokens are exempt. |
 | 6 | Wrong rule: a token under an unstored grant, whose gateway then died, had to be charged. | Exempt, but only if that process has died. |
 | 413 | Wrong rule: a restored backup had half of a record, and the request had to exist. | Such a request counts as absent from the backup. |
 

@@ -15,7 +15,7 @@ from tests.simulation.ledger_pool import LedgerPool
 from tests.simulation.planted_bugs import replace_source
 
 QUICK_SEED_COUNT = 20
-REGRESSION_SEEDS = (54, 413, 510, 804)
+REGRESSION_SEEDS = (54, 413, 510, 666, 804)
 MAX_DETECTION_SEED_COUNT = 200
 
 

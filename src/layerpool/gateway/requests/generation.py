@@ -207,6 +207,7 @@ class Generation:
         self._close_stream()
         if self._restore_task is not None:
             self._restore_task.cancel()
+            self._restore_task = None  # an idle generation can become active again
 
     def wait_for_change(self) -> asyncio.Future[None]:
         waiter = self._loop.create_future()
