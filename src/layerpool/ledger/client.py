@@ -40,6 +40,8 @@ class Reporter(Protocol):
 class _Call:
     command: Command
     reply: asyncio.Future[LedgerReply]
+    timeout_s: float
+    start_s: float
     is_sent: bool = False
 
 
@@ -54,6 +56,7 @@ class LedgerClient:
         self._calls: dict[int, _Call] = {}
         self._call_ids = itertools.count()
         self._has_reporter = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None  # one for all calls, which can be thousands
 
     @property
     def is_connected(self) -> bool:
@@ -89,25 +92,37 @@ class LedgerClient:
         elif isinstance(message, FlushRequest):
             self._reporter.send_reports(message.includes_tokens)
             self.send_message(FlushReply(message.flush_id))
-        elif isinstance(message, LedgerReply) and (call := self._calls.pop(message.call_id, None)):
-            call.reply.set_result(message)
+        elif isinstance(message, LedgerReply):
+            if (call := self._calls.pop(message.call_id, None)) and not call.reply.done():
+                call.reply.set_result(message)
 
     async def call_ledger(self, command: Command, timeout_s: float = CALL_TIMEOUT_S) -> LedgerReply:
         """Raises `StoreUnavailableError`; the ledger may then have applied `command`."""
-        call_id, deadline_s = next(self._call_ids), get_time_s() + timeout_s
-        call = self._calls[call_id] = _Call(command, asyncio.get_running_loop().create_future())
+        call_id, loop = next(self._call_ids), asyncio.get_running_loop()
+        call = self._calls[call_id] = _Call(command, loop.create_future(), timeout_s, get_time_s())
+        self._timer = self._timer or loop.call_later(STORE_CHECK_INTERVAL_S, self._expire_calls)
         try:
             self._send_call(call_id)
-            while not (await asyncio.wait([call.reply], timeout=STORE_CHECK_INTERVAL_S))[0]:
-                if self._is_cut_off():
-                    message = "this coordinator does not reach the store or the request ledger"
-                    raise StoreUnavailableError(message)
-                if get_time_s() > deadline_s:
-                    message = f"the request ledger has not answered within {timeout_s:g} s"
-                    raise StoreUnavailableError(message)
-            return call.reply.result()
+            return await call.reply
         finally:
             self._calls.pop(call_id, None)
+
+    def _expire_calls(self) -> None:
+        is_cut_off, now_s = self._is_cut_off(), get_time_s()
+        for call_id, call in list(self._calls.items()):
+            if is_cut_off and now_s - call.start_s >= STORE_CHECK_INTERVAL_S:
+                message = "this coordinator does not reach the store or the request ledger"
+            elif now_s - call.start_s > call.timeout_s:
+                message = f"the request ledger has not answered within {call.timeout_s:g} s"
+            else:
+                continue
+            del self._calls[call_id]
+            if not call.reply.done():
+                call.reply.set_exception(StoreUnavailableError(message))
+        self._timer = None
+        if self._calls:
+            loop = asyncio.get_running_loop()
+            self._timer = loop.call_later(STORE_CHECK_INTERVAL_S, self._expire_calls)
 
     def _send_call(self, call_id: int) -> None:
         if self._send is not None and self._reporter is not None:

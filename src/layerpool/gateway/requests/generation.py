@@ -81,6 +81,8 @@ class Generation:
         self.progress_s = self.reported_s = get_time_s()
         self._context = context
         self._is_background = record.is_background
+        self._record_value_count = record.value_count
+        self._values_per_token = record.request.values_per_token
         self._confirmed_serial = 0
         self._granted_count = 0
         self._reported_count = 0
@@ -147,8 +149,7 @@ class Generation:
     @property
     def value_count(self) -> int:
         """A measure of its memory: the tokens of the prompt and output, and log probabilities."""
-        record = self.record
-        return record.value_count + len(self.output.token_ids) * record.request.values_per_token
+        return self._record_value_count + len(self.output.token_ids) * self._values_per_token
 
     # Commands of the registry and of readers.
 
@@ -235,7 +236,7 @@ class Generation:
         """Return the status and all tokens since the last reports."""
         self.reported_s, end = get_time_s(), len(self.output.token_ids)
         start, self._reported_count = min(self._reported_count, end), end
-        step = MAX_REPORT_VALUE_COUNT // self.record.request.values_per_token
+        step = MAX_REPORT_VALUE_COUNT // self._values_per_token
         return [
             Report(
                 self.request_id,
