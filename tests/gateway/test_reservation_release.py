@@ -269,7 +269,7 @@ async def test_released_stream_counts_while_another_gateway_still_serves_it(gate
 
 
 @pytest.mark.parametrize("is_resume_closed", [False, True])
-async def test_newest_connection_decides_whether_a_stream_keeps_its_reservation(
+async def test_stream_keeps_its_reservation_if_any_of_its_connections_is_interrupted(
     gateways, start_gateway, client, is_resume_closed
 ):
     """The client closes one of its two connections, and the other one's gateway then freezes."""
@@ -282,11 +282,18 @@ async def test_newest_connection_decides_whether_a_stream_keeps_its_reservation(
     await assert_tokens_are_reserved(client, first)
     await first.ledger_host.disconnect_gateway(second if is_resume_closed else third)
     await client.wait_for_usage(first, 1, PROMPT_TOKEN_COUNT, GRANT_TOKEN_COUNT)
-    if is_resume_closed:
-        assert await client.use_free_tokens(first) == MAX_TOKENS - GRANT_TOKEN_COUNT
-    else:
-        await assert_tokens_are_reserved(client, first)
+    await assert_tokens_are_reserved(client, first)
+    await client.release_stream(first, stream)
+    assert await client.use_free_tokens(first) == MAX_TOKENS - GRANT_TOKEN_COUNT
     resume.close()
+
+
+async def test_gateway_without_the_ledger_refuses_a_resume_without_tokens(gateways, client):
+    stream = await client.create_closed_stream(gateways[1], 1)
+    await gateways[1].ledger_host.disconnect_gateway(gateways[1])
+    gateways[1].backend.is_cut_off = True
+    resume = client.resume_stream(gateways[1], stream, starting_after=0)
+    assert await read_error_code(resume, 503) == "pool_unavailable"
 
 
 async def test_resume_with_full_socket_buffers_keeps_the_limit(gateways, client, monkeypatch):

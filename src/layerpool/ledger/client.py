@@ -50,7 +50,7 @@ class LedgerClient:
         """`is_cut_off` tells whether a wait for the next ledger would be in vain."""
         self.gateway_id = get_random().randbytes(6).hex()
         self.disconnected_s: float | None = get_time_s()  # None while it is connected
-        self._is_cut_off = is_cut_off
+        self.is_cut_off = is_cut_off
         self._reporter: Reporter | None = None
         self._send: Callable[[Message], None] | None = None
         self._calls: dict[int, _Call] = {}
@@ -93,7 +93,8 @@ class LedgerClient:
             self._reporter.send_reports(message.includes_tokens)
             self.send_message(FlushReply(message.flush_id))
         elif isinstance(message, LedgerReply):
-            if (call := self._calls.pop(message.call_id, None)) and not call.reply.done():
+            call = self._calls.pop(message.call_id, None)
+            if call and not call.reply.done():
                 call.reply.set_result(message)
 
     async def call_ledger(self, command: Command, timeout_s: float = CALL_TIMEOUT_S) -> LedgerReply:
@@ -108,7 +109,7 @@ class LedgerClient:
             self._calls.pop(call_id, None)
 
     def _expire_calls(self) -> None:
-        is_cut_off, now_s = self._is_cut_off(), get_time_s()
+        is_cut_off, now_s = self.is_cut_off(), get_time_s()
         for call_id, call in list(self._calls.items()):
             if is_cut_off and now_s - call.start_s >= STORE_CHECK_INTERVAL_S:
                 message = "this coordinator does not reach the store or the request ledger"

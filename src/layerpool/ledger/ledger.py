@@ -282,8 +282,6 @@ class RequestLedger:
         elif report.status == "running":
             self._add_grant(gateway_id, request)
         else:
-            if report.status == "closed" and gateway_id == next(reversed(state.grants), None):
-                request.update_state(is_id_sent=False)  # the client has left its newest connection
             request.remove_grant(gateway_id, is_lost=False)
             self._stop_unread_request(request, is_interrupted=report.status == "interrupted")
 
@@ -293,10 +291,8 @@ class RequestLedger:
         if gateway_id in state.grants:
             return
         lost_grants = dict(state.lost_grants)
-        if gateway_id in lost_grants:
-            grants = {gateway_id: lost_grants.pop(gateway_id)} | state.grants
-        else:
-            grants = state.grants | {gateway_id: 0}
+        grants = state.grants | {gateway_id: lost_grants.pop(gateway_id, 0)}
+        if gateway_id not in state.lost_grants:
             request.update_state(is_id_sent=True)
             if state.cached_token_count is None and (state.grants or state.lost_grants):
                 request.update_state(cached_token_count=0)  # the other gateway may have sent 0

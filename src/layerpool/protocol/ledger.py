@@ -75,8 +75,7 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     admitted_s: float = 0.0  # on the ledger's uptime clock
     activity_s: float = 0.0  # on the clock of its retention
     reserved_count: int = 0  # the length for which the key's daily limit has room
-    # By gateway id, newest connection last: the length up to which the gateway may send tokens.
-    grants: dict[str, int] = {}
+    grants: dict[str, int] = {}  # by gateway id: the length up to which it may send tokens
     lost_grants: dict[str, int] = {}  # the same for gateways whose last report is missing
     token_count: int = 0
     chunk_count: int = 0

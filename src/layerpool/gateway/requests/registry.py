@@ -140,8 +140,10 @@ class GenerationRegistry:
         )
         has_ended = all(x.has_ended or x.output.is_complete or x.error for x in choices)
         is_reachable = self._backend.is_admitting() or not self._backend.is_leader_unreachable()
+        is_reachable &= self._ledger.is_connected or not self._ledger.is_cut_off()
         if not (has_tokens or has_ended or is_reachable):
-            raise PoolUnavailableError("this coordinator reaches no leader; resume on another one")
+            message = "this coordinator reaches no leader or no ledger; resume on another one"
+            raise PoolUnavailableError(message)
 
     def is_paused(self, generation: Generation) -> bool:
         """Whether a background request waits for a slot, or for the end of a long outage."""
