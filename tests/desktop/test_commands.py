@@ -54,7 +54,7 @@ def test_error_is_one_line_that_names_the_cause(tmp_path, arguments, expected_te
 @pytest.mark.parametrize(
     "arguments",
     [
-        ["worker", "--shutdown-timeout-s", "120"],
+        ["worker", "--shutdown-timeout-s", "120", "--keep-awake"],
         ["--user", "worker"],
         ["coordinator", "--name", "first", "--model", "/srv/model"],
     ],

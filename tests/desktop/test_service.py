@@ -105,3 +105,23 @@ def test_coordinator_service_creates_no_pool_without_its_disk(tmp_path, print_se
     assert result.returncode == 1
     assert "mount its disk" in result.stderr
     assert not data_directory.exists()
+
+
+def test_system_unit_lets_its_account_block_sleep_only_with_keep_awake(tmp_path, print_service):
+    def run_unit_command(key):
+        (line,) = (line for line in unit.splitlines() if line.startswith(f"{key}=-+"))
+        line = line.replace("/etc/polkit-1/rules.d", str(tmp_path / "rules"))
+        command = shlex.split(line.removeprefix(f"{key}=-+").replace("%%", "%").replace("$$", "$"))
+        subprocess.run(command, check=True, umask=0o077)
+
+    arguments = ("service", "worker", "--account", "OFFICE\\ann")
+    assert "polkit" not in print_service(*arguments).stdout
+    assert "polkit" not in print_service(*arguments, "--keep-awake", "--user").stdout
+    unit = print_service(*arguments, "--keep-awake").stdout
+    (tmp_path / "rules").mkdir()
+    run_unit_command("ExecStartPre")
+    (rule_path,) = (tmp_path / "rules").glob("*.rules")
+    assert rule_path.stat().st_mode & 0o777 == 0o644  # polkitd has an account of its own
+    assert 'inhibit-block-sleep\' && subject.user == "OFFICE\\\\ann")' in rule_path.read_text()
+    run_unit_command("ExecStopPost")
+    assert not rule_path.exists()

@@ -90,6 +90,18 @@ def test_inhibitor_runs_only_while_active(tmp_path, monkeypatch):
         os.kill(pid, 0)
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="needs polkit's action names")
+def test_inhibitor_requests_only_what_the_units_polkit_rule_allows(tmp_path, monkeypatch):
+    output_path = tmp_path / "arguments"
+    install_fake_inhibitor(tmp_path, monkeypatch, f'echo "$1" > {output_path}; exec cat')
+    inhibitor = SleepInhibitor()
+    while not (output_path.exists() and output_path.read_text()):
+        inhibitor.set_active(True)
+        time.sleep(0.01)
+    inhibitor.set_active(False)
+    assert output_path.read_text() == "--what=sleep\n"
+
+
 def test_refused_inhibitor_is_reported_and_not_restarted(tmp_path, monkeypatch, caplog):
     install_fake_inhibitor(tmp_path, monkeypatch, f"echo run >> {tmp_path}/runs; exit 1")
     inhibitor = SleepInhibitor()

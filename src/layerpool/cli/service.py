@@ -81,7 +81,10 @@ def print_service_definition(
     if role == "worker":
         config = load_config_from_parameters(parameters)
         service = replace(
-            service, niceness=config.nice, shutdown_timeout_s=config.shutdown_timeout_s
+            service,
+            niceness=config.nice,
+            shutdown_timeout_s=config.shutdown_timeout_s,
+            keep_awake=config.keep_awake,
         )
         data_directory = config.data_directory
     else:

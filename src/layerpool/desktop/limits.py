@@ -21,6 +21,7 @@ from layerpool.desktop.memory_pressure import (
     measure_allocatable_bytes,
     update_ceiling,
 )
+from layerpool.desktop.operating_system import get_local_time
 from layerpool.desktop.overrides import Overrides, read_or_recover_overrides, read_overrides
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.errors import LayerpoolError
@@ -113,7 +114,7 @@ class LimitSampler:
             self._config.schedule,
             self._overrides,
             memory_ceiling_bytes,
-            datetime.now(),
+            get_local_time(),
             self._config.drain_lead_s,
         )
 

@@ -7,8 +7,10 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +28,7 @@ _ES_SYSTEM_REQUIRED = 0x00000001
 _MACOS_INHIBIT_COMMAND = ("caffeinate", "-i")
 _LINUX_INHIBIT_COMMAND = (
     "systemd-inhibit",
-    "--what=sleep:idle",
+    "--what=sleep",  # for a list, logind checks another polkit action than inhibit-block-sleep
     "--who=layerpool",
     "--why=Serving model layers",
 )
@@ -40,6 +42,15 @@ def run_event_loop(coroutine: Coroutine[Any, Any, None]) -> None:
         import uvloop
 
         uvloop.run(coroutine)
+
+
+def get_local_time() -> datetime:
+    """Use the system's present time zone; the C library would keep that of the process's start."""
+    if sys.platform == "win32":
+        ctypes.cdll.ucrtbase._tzset()
+    else:
+        time.tzset()
+    return datetime.now()
 
 
 def raise_descriptor_limit(max_count: int) -> None:
@@ -114,7 +125,10 @@ class SleepInhibitor:
             if is_active and not self._has_failed:
                 self._start_process()
         elif self._process.poll() is not None:
-            self._record_failure(f"the inhibitor exited with status {self._process.returncode}")
+            self._record_failure(
+                f"the inhibitor exited with status {self._process.returncode}; under systemd, use "
+                "the unit of `layerpool service worker --keep-awake`, which has a polkit rule"
+            )
             self._stop_process(self._process)
         elif not is_active:
             self._stop_process(self._process)

@@ -24,6 +24,13 @@ def _parse_time(key: str, text: str) -> timedelta:
     return timedelta(hours=int(hours), minutes=int(minutes))
 
 
+def _compute_unix_time_s(local_time: datetime) -> float:
+    """A time that daylight saving time skips is reached when the clock jumps over it."""
+    while datetime.fromtimestamp(local_time.timestamp()) != local_time:
+        local_time += timedelta(minutes=1)
+    return local_time.timestamp()
+
+
 class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Starts on each of `days`. If `end` is before `start`, it ends on the next day."""
 
@@ -45,16 +52,20 @@ class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return self.compute_start_delay_s(local_time) <= lead_s
 
     def compute_start_delay_s(self, local_time: datetime) -> float:
-        """Return 0 inside the window, and infinity unless it starts today or tomorrow."""
+        """Return 0 inside the window, and infinity unless it starts today or tomorrow.
+
+        In an hour that repeats, a window starts at the first occurrence and ends at the second.
+        """
         start_offset = _parse_time("start", self.start)
         end_offset = _parse_time("end", self.end)
         if end_offset < start_offset:
             end_offset += timedelta(days=1)
         today = datetime.combine(local_time.date(), time())
-        midnights = (today + timedelta(days=day_offset) for day_offset in (-1, 0, 1))
-        delays_s = (
-            max((midnight + start_offset - local_time).total_seconds(), 0.0)
-            for midnight in midnights
-            if DAYS[midnight.weekday()] in self.days and local_time - midnight < end_offset
-        )
-        return min(delays_s, default=math.inf)
+        now_s = local_time.timestamp()
+        for midnight in (today + timedelta(days=day_offset) for day_offset in (-1, 0, 1)):
+            if DAYS[midnight.weekday()] in self.days:
+                start_s = _compute_unix_time_s(midnight + start_offset)
+                end_s = _compute_unix_time_s((midnight + end_offset).replace(fold=1))
+                if max(start_s, now_s) < end_s:
+                    return max(start_s - now_s, 0.0)
+        return math.inf

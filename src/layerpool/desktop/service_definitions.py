@@ -1,11 +1,13 @@
 """Service definitions for systemd, launchd and the Windows Task Scheduler."""
 
+import json
 import math
 import plistlib
 import re
 import subprocess
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
+from urllib.parse import quote
 from xml.sax.saxutils import escape
 
 from layerpool.desktop.priority import get_cpu_weight
@@ -14,6 +16,13 @@ from layerpool.security.interface import Role
 
 STOP_TIMEOUT_SLACK_S = 10
 FILE_DESCRIPTOR_LIMIT = 65536
+POLKIT_RULE_PATH = "/etc/polkit-1/rules.d/60-layerpool-keep-awake-{account}.rules"
+
+_POLKIT_RULE = (
+    "polkit.addRule(function (action, subject) {{ "
+    "if (action.id == 'org.freedesktop.login1.inhibit-block-sleep' && subject.user == {account}) "
+    "return polkit.Result.YES; }});"
+)
 
 # A task has no environment of its own, so the interpreter sets it before it runs the module.
 _WINDOWS_SCRIPT = (
@@ -55,6 +64,7 @@ class Service:
     niceness: int = 0
     shutdown_timeout_s: float = 20.0
     required_mount_path: str | None = None  # its file system must be mounted before the start
+    keep_awake: bool = False
 
     @property
     def command(self) -> list[str]:
@@ -73,18 +83,33 @@ def _quote_systemd_value(value: str) -> str:
     return f'"{escaped}"' if re.search(r"^$|[\s\\';]", escaped) else escaped
 
 
+def _format_systemd_command(words: Sequence[str]) -> str:
+    return " ".join(_quote_systemd_value(word).replace("$", "$$") for word in words)
+
+
+def _list_polkit_lines(account: str) -> list[str]:
+    """With the prefix `+` a command runs as root, so it runs no code that `account` can change."""
+    path = POLKIT_RULE_PATH.format(account=quote(account, safe=""))
+    rule = _POLKIT_RULE.format(account=json.dumps(account))
+    script = 'umask 022 && printf "%s\\n" "$1" > "$2"'
+    return [
+        "# keep_awake: outside a login session, blocking sleep needs this polkit rule.",
+        "ExecStartPre=-+" + _format_systemd_command(["/bin/sh", "-c", script, "sh", rule, path]),
+        "ExecStopPost=-+" + _format_systemd_command(["/bin/rm", "-f", path]),
+    ]
+
+
 def format_systemd_unit(service: Service) -> str:
     lines = ["[Unit]", f"Description=layerpool {service.role}", "StartLimitIntervalSec=0"]
     if not service.is_user_service:
         lines += ["Wants=network-online.target", "After=network-online.target"]
     if service.required_mount_path:
         lines.append("RequiresMountsFor=" + _quote_systemd_value(service.required_mount_path))
-    words = (_quote_systemd_value(word).replace("$", "$$") for word in service.command)
     lines += [
         "",
         "[Service]",
         "Type=exec",
-        "ExecStart=" + " ".join(words),
+        "ExecStart=" + _format_systemd_command(service.command),
         *("Environment=" + _quote_systemd_value("=".join(i)) for i in service.environment.items()),
         *([] if service.is_user_service else [f"User={service.account}"]),
         "Restart=always",
@@ -103,6 +128,8 @@ def format_systemd_unit(service: Service) -> str:
             "# If memory runs out, the kernel kills the worker before the user's programs.",
             "OOMScoreAdjust=800",
         ]
+    if service.keep_awake and not service.is_user_service:
+        lines += _list_polkit_lines(service.account)
     target = "default.target" if service.is_user_service else "multi-user.target"
     return "\n".join([*lines, "", "[Install]", f"WantedBy={target}", ""])
 
