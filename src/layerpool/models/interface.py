@@ -222,6 +222,9 @@ class Backend(Protocol):
     def compute_known_answer(self) -> str:
         """Return the digest of a fixed computation that exercises every kernel."""
 
+    def set_thread_count(self, thread_count: int) -> None:
+        """Applies from the next computation, and changes no result. Does not block."""
+
     def get_statistics(self) -> dict[str, float]:
         """Return cumulative counters for reports. The planner never reads them."""
 

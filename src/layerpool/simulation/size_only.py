@@ -189,6 +189,9 @@ class SizeOnlyHost(SimulatedHost):
     def compute_known_answer(self) -> str:
         return KNOWN_ANSWER
 
+    def set_thread_count(self, thread_count: int) -> None:
+        """The cost model describes one thread."""
+
     def get_statistics(self) -> dict[str, float]:
         cpu_s = self._processor.kernel_cpu_s - self._first_kernel_cpu_s
         return {"kernel_cpu_s": cpu_s, "cost_model_cpu_s": cpu_s}

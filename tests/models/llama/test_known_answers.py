@@ -1,6 +1,7 @@
 """Stored models hold these digests, so a change of one needs a new `config.format_version`."""
 
 import msgspec
+import psutil
 import pytest
 
 from layerpool.models.llama import import_checkpoint
@@ -29,6 +30,10 @@ MODEL_DIGESTS = {
 }
 
 
+def list_thread_ids():
+    return {thread.id for thread in psutil.Process().threads()}
+
+
 @pytest.mark.parametrize(("architecture", "weight_type"), KNOWN_ANSWERS)
 def test_arithmetic_is_unchanged(architecture, weight_type):
     config = create_config(parse_settings(QUANTIZABLE_SETTINGS | select_architecture(architecture)))
@@ -36,6 +41,16 @@ def test_arithmetic_is_unchanged(architecture, weight_type):
     for instruction_set in list_instruction_sets():
         answer = LlamaBackend(config, Kernels(2, instruction_set)).compute_known_answer()
         assert answer.startswith(KNOWN_ANSWERS[architecture, weight_type]), instruction_set
+
+
+def test_changed_thread_count_replaces_the_pool_and_keeps_the_arithmetic():
+    config = create_config(parse_settings(QUANTIZABLE_SETTINGS | select_architecture("Llama")))
+    backend = LlamaBackend(msgspec.structs.replace(config, weight_type="BF16"), Kernels(1))
+    initial_ids = list_thread_ids()
+    for thread_count in (4, 2, 3):
+        backend.set_thread_count(thread_count)
+        assert backend.compute_known_answer().startswith(KNOWN_ANSWERS["Llama", "BF16"])
+        assert len(list_thread_ids() - initial_ids) == thread_count - 1
 
 
 @pytest.mark.parametrize("quantization", MODEL_DIGESTS)

@@ -72,6 +72,9 @@ class LlamaBackend:
             )
         return LlamaLayer(self.config, self.kernels, views)
 
+    def set_thread_count(self, thread_count: int) -> None:
+        self.kernels.set_thread_count(thread_count)
+
     def compute_known_answer(self) -> str:
         """Run a small one-layer model with this model's head size and RoPE, in each weight type."""
         hasher = blake3()

@@ -111,14 +111,26 @@ class Kernels:
                 f"{INSTRUCTION_SET_VARIABLE}={self.instruction_set!r} is not available; "
                 f"this processor supports {', '.join(supported)}"
             )
-        if not 1 <= thread_count <= MAX_THREAD_COUNT:
-            raise KernelError(f"thread_count={thread_count} is outside 1..{MAX_THREAD_COUNT}")
+        self.set_thread_count(thread_count)
         self._library = load_library()
         self._lock = threading.RLock()  # a `YieldCallback` may call kernels
-        self._context = self._library.create_context(self.instruction_set.encode(), thread_count)
-        if not self._context:
+        self._call_depth = 0
+        self._create_context()
+
+    def set_thread_count(self, thread_count: int) -> None:
+        """The next call that is not nested in another one replaces the thread pool."""
+        if not 1 <= thread_count <= MAX_THREAD_COUNT:
+            raise KernelError(f"thread_count={thread_count} is outside 1..{MAX_THREAD_COUNT}")
+        self._requested_thread_count = thread_count
+
+    def _create_context(self) -> None:
+        thread_count = self._requested_thread_count
+        context = self._library.create_context(self.instruction_set.encode(), thread_count)
+        if not context:
             raise KernelError(f"cannot start {thread_count} kernel threads")
-        weakref.finalize(self, self._library.destroy_context, self._context).atexit = False
+        self._context, self._thread_count = context, thread_count
+        self._destroy_context = weakref.finalize(self, self._library.destroy_context, context)
+        self._destroy_context.atexit = False
 
     def multiply_matrix(
         self, inputs: FloatArray, matrix: PackedMatrix, addend: FloatArray | None = None
@@ -181,7 +193,15 @@ class Kernels:
 
     def call_kernel(self, name: str, *arguments: object) -> None:
         with self._lock:
-            status = getattr(self._library, name)(self._context, *arguments)
+            if self._thread_count != self._requested_thread_count and not self._call_depth:
+                destroy_previous_context = self._destroy_context
+                self._create_context()
+                destroy_previous_context()
+            self._call_depth += 1
+            try:
+                status = getattr(self._library, name)(self._context, *arguments)
+            finally:
+                self._call_depth -= 1
         if status == _STATUS_OUT_OF_MEMORY:
             raise MemoryError(f"cannot allocate the workspace of {name}")
         if status == _STATUS_INVALID_BLOCK:

@@ -74,6 +74,9 @@ class SyntheticBackend:
     def compute_known_answer(self) -> str:
         return compute_known_answer()
 
+    def set_thread_count(self, thread_count: int) -> None:
+        """The cost model describes one thread."""
+
     def get_statistics(self) -> dict[str, float]:
         return {
             "kernel_cpu_s": self.budget.kernel_cpu_s,
