@@ -86,13 +86,71 @@ The wait is bounded, because a pool without spare memory never takes the layers.
 the pool a failover, never a wrong token. On Linux and macOS the inhibitor wraps `cat`, reading a
 pipe from the worker, so a killed worker cannot leave a desktop awake for ever.
 
+Under the printed system unit it had no effect, since polkit denies `inhibit-block-sleep` outside a
+login session. The unit now writes a rule for its account with `/bin/sh`; running layerpool as root
+for that would execute code that the account may own. The first version passed its tests against a
+stand-in and failed against real daemons. Exit status of `systemd-inhibit` as a user without a
+session, with logind 252 and polkit 122 on a private bus:
+
+| `--what` | Without the rule | With it | Another account, with it |
+| --- | --- | --- | --- |
+| `sleep:idle`, as before | 1 | 1 | 1 |
+| `idle` | 0 | 0 | 0 |
+| `sleep` | 1 | 0 | 1 |
+
+So a list is not authorized by the actions of its members, and the worker now asks for `sleep` alone.
+`idle` needs no rule, but does not block a suspension that a desktop environment requests.
+
+## Cgroups
+
+A worker in a cgroup of 400 MB took half of the machine's memory as its cap, and was killed. Half of
+the cgroup's limit would be 200 MB, all of which is the runtime's allowance, and a default read once
+would miss later changes and other processes under a parent's limit. So each limit is one more term
+of the lendable memory above, and the default is unchanged. That worker now has a cap of 0.32 GB.
+Usage is anonymous and shared memory from `memory.stat`: the usage counters include the file cache,
+which the worker's own layer files fill.
+
+Default threads follow the affinity and the quota. The kernels replace their thread pool between
+two calls, which changes no result. Restarting the worker would have cost its layers.
+
+Not solved: two workers that load at once under one limit see each other only twice a second.
+
+## Time zones
+
+The C library reads the zone once, so each sample calls `tzset`. Delays were differences of
+wall-clock times: on the night of a change, a pause at 03:00 had no drain lead in spring, and in
+autumn a window that started in the repeated hour ended and began again. Both ends of a window are
+now converted to instants.
+
+## Cloned disks
+
+| Evidence of a clone | Verdict |
+| --- | --- |
+| Machine id, MAC address | Images copy the first, and docks change the second. Not tried. |
+| Another host name alone | A renamed desktop must keep its name, so it counts only with a new token. |
+| A refusal because the name is in use | A restarted worker gets it too, until its old session expires. |
+| That session still reports 1 s after the refusal | Two processes run. In use. |
+
+A certificate alone could have bought a new name, with no token. That was rejected: a stolen key
+would create identities that revoking its node does not reach. The warning was first a node's
+`explanation`, which `status` omits during an outage, just when the pool may lack the clones.
+
 ## Address selection
 
 The usual method asks the kernel for the source address of the default route. A VPN takes that route
-over, and an isolated LAN has none. A worker needs no guess, as it uses the address of its
-connection to the coordinator. A coordinator ranks its interfaces: physical before virtual, wired
+over, and an isolated LAN has none. A coordinator ranks its interfaces: physical before virtual, wired
 before wireless, then by link speed. The ranking goes by interface name, so `--advertise-host`
 remains for unusual ones.
+
+A worker used the local address of whichever connection to a coordinator won the race, which was
+loopback at boot on the coordinator's machine, and ignored `--host`. Ranking its interfaces as a
+coordinator does would advertise the home network of a desktop on a VPN. It now prefers the route
+to an address that a coordinator advertises, as its peers are on that network too. The address that
+the coordinator observes would suit a NAT, but not a proxy before the coordinator; it was not built.
+
+The first version assumed that a lost address ends its connection. On real processes, a probe to the
+coordinator's old address hung for seconds after DHCP, and its source address was selected for good.
+Each candidate is now checked against the machine's interfaces.
 
 ## Idle cost
 

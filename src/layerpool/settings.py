@@ -58,7 +58,7 @@ class WorkerSettings:
     data_directory: Path
     listen_address: Address  # port 0 selects a free port
     coordinator_addresses: tuple[Address, ...]  # the others are learned from these
-    advertised_host: str | None = None  # None: the interface that reaches the coordinator
+    advertised_host: str | None = None  # None: `HostSelector` selects it
     thread_count: int = 1
     origin_directory: Path | None = None  # only serve this model's weights; hold no layers
     failure_domain: str = ""  # shared by the workers that can fail together; empty: none

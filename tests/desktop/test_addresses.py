@@ -9,8 +9,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from layerpool.coordinator.address_change import is_address_replaced
-from layerpool.desktop.network import Interface
+from layerpool.desktop.network import Interface, is_address_replaced
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.testbed.admin import AdminClient, AdminError
 from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
@@ -26,9 +25,9 @@ class Office:
         self.model_path = directory / "model"
         create_model(self.model_path, SyntheticConfig(batch_cost_ms=0.5), "tiny")
 
-    def start_process(self, role, name, *arguments):
+    def start_process(self, role, name, *arguments, machine=None):
         command = [
-            *self.lan.get_command_prefix(name),
+            *self.lan.get_command_prefix(machine or name),
             *(sys.executable, "-m", "layerpool", "--log-file", self.directory / f"{name}.log"),
             *(role, "--name", name, "--data-directory", self.directory / name, *arguments),
         ]
@@ -45,8 +44,9 @@ class Office:
         self.access = json.loads(access_path.read_text())
         self.admin = AdminClient([self.access["url"]], self.access["admin_key"])
 
-    def start_worker(self, name, *arguments):
-        self.start_process("worker", name, "--memory-gb", "0.4", "--threads", "1", *arguments)
+    def start_worker(self, name, *arguments, machine=None):
+        arguments = ("--memory-gb", "0.4", "--threads", "1", *arguments)
+        self.start_process("worker", name, *arguments, machine=machine)
 
     def kill_process(self, name):
         process = self.processes.pop(name)
@@ -130,6 +130,30 @@ def test_running_coordinator_follows_its_new_address(office):
     with office.create_load() as load:
         load.wait_for_tokens()
     assert (office.directory / "first/authority.pem").read_text() == authority_pem
+
+
+def test_worker_beside_the_coordinator_follows_dhcp_over_its_loopback_connection(office):
+    options = ("--join", office.access["worker_token"], "--coordinator", "127.0.0.1")
+    office.start_worker("local", *options, "--no-discovery", machine="first")
+    office.wait_for_worker("local", "10.20.0.2")
+    office.lan.set_host_address("first", "10.20.0.20")
+    office.wait_for_access("10.20.0.20")
+    office.wait_for_worker("local", "10.20.0.20")
+
+
+def test_worker_with_two_networks_moves_to_the_one_that_the_coordinator_advertises(office):
+    def run_ip(name, command):
+        subprocess.run([*office.lan.get_command_prefix(name), "ip", *command.split()], check=True)
+
+    run_ip("first", "address add 10.30.0.2/24 dev eth0")
+    office.lan.set_host_address("desk-0", "10.30.0.3")
+    options = ("--join", office.access["worker_token"], "--coordinator", "10.30.0.2")
+    office.start_worker("desk-0", *options, "--no-discovery")
+    office.wait_for_worker("desk-0", "10.30.0.3")
+    run_ip("desk-0", "address add 10.20.0.3/24 dev eth0")
+    office.wait_for_worker("desk-0", "10.20.0.3")
+    with office.create_load() as load:
+        load.wait_for_tokens()
 
 
 @pytest.mark.parametrize(

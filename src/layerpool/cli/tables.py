@@ -103,6 +103,7 @@ def _create_node_row(node: NodeStatus, pipeline: PipelineStatus | None) -> Seque
         f"{node.memory_used_bytes / 1e9:.1f}/{node.memory_limit_bytes / 1e9:.1f}"
         if node.memory_limit_bytes
         else None,
+        node.version,
         node.loss_effect and LOSS_EFFECT_TEXTS[node.loss_effect],
     )
 
@@ -158,7 +159,7 @@ def print_status(status: PoolStatus) -> None:
     _print_table(
         (
             *("Node", "State", "Pipeline", "Speed"),
-            *("Layers", "Prompt layers", "Standby", "Memory (GB)", "If it is lost"),
+            *("Layers", "Prompt layers", "Standby", "Memory (GB)", "Version", "If it is lost"),
         ),
         (_create_node_row(node, pipelines.get(node.pipeline_id)) for node in nodes),
     )

@@ -61,7 +61,7 @@ def run_worker(
     host: Annotated[str | None, typer.Option(help="Listen address.", show_default="all")] = None,
     advertise_host: Annotated[
         str | None,
-        typer.Option(help="Address for peers.", show_default="the one that reaches a coordinator"),
+        typer.Option(help="Address for peers.", show_default="--host, else by the route"),
     ] = None,
     port: Annotated[
         int | None, typer.Option(help="Listen port; 0 selects a free one.", show_default="7410")

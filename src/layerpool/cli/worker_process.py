@@ -1,12 +1,14 @@
 """Assembles a worker process from its configuration."""
 
+import asyncio
 import dataclasses
 import gc
 import logging
 from collections.abc import Callable
 from pathlib import Path
 
-from layerpool.desktop.config import WorkerConfig, get_default_name
+from layerpool.desktop.clones import EnrollmentFile
+from layerpool.desktop.config import WorkerConfig, get_default_name, get_default_thread_count
 from layerpool.desktop.discovery import browse_coordinators
 from layerpool.desktop.joining import CoordinatorAddresses, read_join_token
 from layerpool.desktop.limits import LimitSampler
@@ -20,14 +22,20 @@ from layerpool.desktop.supervisor import (
 )
 from layerpool.errors import LayerpoolError, ModelChangedError
 from layerpool.security.credentials import NodeCredentials
-from layerpool.security.enrollment import load_or_enroll
+from layerpool.security.enrollment import CloneEvidence, load_or_enroll
 from layerpool.security.tokens import parse_join_token
 from layerpool.settings import Address, WorkerSettings
 from layerpool.transport.tasks import run_in_background
 from layerpool.worker.disk_profile import create_host
 from layerpool.worker.service import ADDRESS_FILE_NAME, Worker
 
+CPU_LIMIT_POLL_INTERVAL_S = 2.0
+
 logger = logging.getLogger(__name__)
+
+
+class EnrolledAgainError(Exception):
+    """Ends a `Worker`, which has one identity; its caller starts another one."""
 
 
 async def _discover_coordinators(
@@ -38,6 +46,46 @@ async def _discover_coordinators(
         await browse_coordinators(pool_id, add_address, host)
 
 
+async def _enroll_worker(
+    config: WorkerConfig, addresses: CoordinatorAddresses, has_name_conflict: bool = False
+) -> NodeCredentials:
+    data_directory, default_name = Path(config.data_directory), get_default_name("worker")
+    enrollment = EnrollmentFile(data_directory)
+    evidence = CloneEvidence.HOST_NAME if enrollment.is_from_another_host else CloneEvidence.NONE
+    if has_name_conflict:
+        evidence = CloneEvidence.NAME_CONFLICT
+    credentials = await load_or_enroll(
+        data_directory, config.name, read_join_token(config), addresses, default_name, evidence
+    )
+    enrollment.record_node_name(credentials.identity.name)
+    return credentials
+
+
+async def _resolve_name_conflict(
+    config: WorkerConfig, worker: Worker, name: str, addresses: CoordinatorAddresses
+) -> None:
+    """Otherwise the worker keeps retrying, and logs the refusal, which names the remedy."""
+    await worker.name_conflict.wait()
+    if config.name is None:
+        try:
+            credentials = await _enroll_worker(config, addresses, has_name_conflict=True)
+        except LayerpoolError as error:
+            logger.warning("cannot enroll under another name than %s: %s", name, error)
+            return
+        if credentials.identity.name != name:
+            logger.warning("another desktop runs as %s, so this one has enrolled again", name)
+            raise EnrolledAgainError
+
+
+async def _follow_cpu_limits(config: WorkerConfig, worker: Worker) -> None:
+    applied_count = None
+    while config.threads is None:
+        if (thread_count := get_default_thread_count()) != applied_count:
+            logger.info("compute threads: %d", thread_count)
+            worker.set_thread_count(applied_count := thread_count)
+        await asyncio.sleep(CPU_LIMIT_POLL_INTERVAL_S)
+
+
 async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, CoordinatorAddresses]:
     token_text = read_join_token(config)
     token = None if token_text is None else parse_join_token(token_text)
@@ -46,9 +94,7 @@ async def _join_pool(config: WorkerConfig) -> tuple[NodeCredentials, Coordinator
     add_address = addresses.add_discovered_address
     discovery = [_discover_coordinators(config, token.pool_id, add_address)] if token else []
     async with run_in_background(*discovery):
-        credentials = await load_or_enroll(
-            data_directory, config.name, token_text, addresses, get_default_name("worker")
-        )
+        credentials = await _enroll_worker(config, addresses)
     if not list(addresses):
         message = (
             f"{data_directory / ADDRESS_FILE_NAME} has no coordinator address; "
@@ -70,7 +116,7 @@ async def _serve_worker(config: WorkerConfig) -> None:
         listen_address=Address(config.host, config.port),
         coordinator_addresses=tuple(addresses),
         advertised_host=config.advertise_host,
-        thread_count=config.threads,
+        thread_count=config.threads or get_default_thread_count(),
         origin_directory=None if config.origin is None else Path(config.origin),
         failure_domain=config.failure_domain,
         switch=config.switch,
@@ -95,6 +141,9 @@ async def _serve_worker(config: WorkerConfig) -> None:
                 logger.info("%s", error)
                 model_digest = error.model_digest
                 del error  # its traceback refers to the previous model's weights
+            except* EnrolledAgainError:
+                credentials = await _enroll_worker(config, addresses)  # loads the new ones
+                settings = dataclasses.replace(settings, name=credentials.identity.name)
             gc.collect()  # frees the previous model's weights and caches
 
 
@@ -107,7 +156,7 @@ async def _serve_model(
     shutdown: ShutdownRequest,
     model_digest: str,
 ) -> None:
-    """Return after a shutdown, or raise `ModelChangedError`."""
+    """Return after a shutdown, or raise `ModelChangedError` or `EnrolledAgainError`."""
     worker = Worker(settings, credentials, sampler.sample_limits(), create_host(), model_digest)
 
     def add_address(address: Address) -> None:
@@ -120,6 +169,8 @@ async def _serve_model(
         worker.run(),
         credentials.renew_forever(),
         _discover_coordinators(config, credentials.pool_id, add_address),
+        _resolve_name_conflict(config, worker, settings.name, addresses),
+        _follow_cpu_limits(config, worker),
     ):
         await apply_limits_until_shutdown(worker, sampler.poll_limits, shutdown, config.keep_awake)
         await drain_worker(worker, await sampler.poll_limits(), shutdown, config.shutdown_timeout_s)

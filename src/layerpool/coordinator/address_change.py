@@ -6,19 +6,11 @@ import asyncio
 import logging
 
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.desktop.network import Interface, list_interfaces, rank_reachability, select_host
+from layerpool.desktop.network import Interface, is_address_replaced, list_interfaces, select_host
 
 POLL_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
-
-
-def is_address_replaced(advertised: Interface, interfaces: list[Interface]) -> bool:
-    """An unplugged cable leaves only worse addresses, and so replaces nothing."""
-    best_rank = min(map(rank_reachability, interfaces), default=None)
-    rank = rank_reachability(advertised)
-    is_present = any(interface.host == advertised.host for interface in interfaces)
-    return best_rank is not None and (best_rank < rank or (best_rank == rank and not is_present))
 
 
 async def wait_for_address_change(config: CoordinatorConfig, advertised_host: str) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Collection, Iterator
 
+from layerpool.coordinator.name_conflicts import CLONE_REMEDY
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.memory import find_retained_owners
 from layerpool.planner.packing import can_hold_model, count_missing_bytes
@@ -98,9 +99,8 @@ def list_warnings(
     errors, links = _diagnose_errors(usable), _diagnose_cut_links(usable)
     weights = _diagnose_weight_sources(nodes, has_weight_source)
     memory = _diagnose_memory_faults(nodes)
-    return [
-        d for d in (*faults, errors, memory, links, weights) if d and d.cause != "workers_drained"
-    ]
+    warnings = (*faults, errors, memory, *diagnose_clones(nodes), links, weights)
+    return [d for d in warnings if d and d.cause != "workers_drained"]
 
 
 def _diagnose_weight_sources(nodes: list[NodeStatus], has_weight_source: bool) -> Diagnosis | None:
@@ -203,6 +203,16 @@ def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
             "Remove the cause; the workers retry by themselves.",
         )
     return None
+
+
+def diagnose_clones(nodes: list[NodeStatus]) -> Iterator[Diagnosis]:
+    """Also a warning during an outage, since the pool may lack the clones' memory."""
+    if items := [f"{host} (as {node.name})" for node in nodes for host in node.clone_hosts]:
+        yield Diagnosis(
+            "credentials_cloned",
+            f"Refused for having a connected worker's credentials: {_join_items(items, ', ')}.",
+            CLONE_REMEDY,
+        )
 
 
 def _diagnose_memory_faults(nodes: list[NodeStatus]) -> Diagnosis | None:

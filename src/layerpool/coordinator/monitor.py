@@ -12,6 +12,7 @@ from layerpool.coordinator.control_state import ControlState
 from layerpool.coordinator.diagnosis import (
     STORE_UNAVAILABLE,
     USABLE_STATES,
+    diagnose_clones,
     diagnose_outage,
     list_warnings,
 )
@@ -81,7 +82,7 @@ class PoolMonitor:
         outage = diagnose_outage(
             self._manifest, nodes, isolated_names, states, min_worker_count, missing_layers
         )
-        return nodes, outage, []
+        return nodes, outage, list(diagnose_clones(nodes))
 
     def _get_weight_layers(self) -> dict[str, frozenset[int]]:
         """Return the layers whose weights each connected worker can supply."""

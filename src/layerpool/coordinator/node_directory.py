@@ -30,6 +30,7 @@ class NodeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     incompatibility: str = ""  # why its last registration was refused
     is_in_service: bool = False
     switch: str = ""
+    version: str = ""
 
 
 def is_in_service(session: WorkerSession, drained_nodes: Collection[str]) -> bool:
@@ -73,6 +74,7 @@ class NodeDirectory:
             pause_reason=report.pause_reason if report and report.is_paused else None,
             is_in_service=is_in_service(session, self.drained_nodes),
             switch=session.registration.switch,
+            version=session.connection.peer_version,
         )
 
     def record_incompatibility(self, name: str, reason: str) -> None:
@@ -80,7 +82,7 @@ class NodeDirectory:
         record = self.records.get(name, NodeRecord())
         if record.incompatibility != reason or _get_age_s(record) > LAST_SEEN_RESOLUTION_S:
             self._unsaved[name] = msgspec.structs.replace(
-                record, last_seen_unix_time_s=get_unix_time_s(), incompatibility=reason
+                record, last_seen_unix_time_s=get_unix_time_s(), incompatibility=reason, version=""
             )
 
     async def synchronize_records(self, workers: WorkerRegistry, members: Iterable[str]) -> None:

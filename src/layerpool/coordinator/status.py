@@ -74,6 +74,7 @@ def _describe_absent_node(name: str, record: NodeRecord, pipeline_id: int | None
         is_origin=record.is_origin,
         was_in_service=record.is_in_service,
         switch=record.switch,
+        version=record.version,
     )
 
 
@@ -85,7 +86,7 @@ def _apply_session(node: NodeStatus, session: WorkerSession, member: MemberStatu
     node.standby_layers, node.assigned_layers = member.standby_layers, member.assigned_layers
     node.survives_loss = member.survives_loss
     node.is_origin = session.registration.is_origin
-    node.switch = session.registration.switch
+    node.switch, node.version = session.registration.switch, session.connection.peer_version
     if node.is_origin:
         node.statistics = {"weight_bytes_sent": session.origin_sent_bytes}
     if report := session.report:
@@ -96,6 +97,7 @@ def _apply_session(node: NodeStatus, session: WorkerSession, member: MemberStatu
         node.transfers, node.statistics = report.transfers, report.statistics
         node.explanation, node.failure_domain = report.error, report.failure_domain
         node.memory_fault_count = report.memory_fault_count
+    node.clone_hosts = sorted(set(session.claims.find_clones(session.last_report_s).values()))
 
 
 def _get_live_state(

@@ -6,10 +6,11 @@ import contextlib
 import logging
 import math
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from layerpool.coordinator.name_conflicts import CLONE_REMEDY, NameClaims
 from layerpool.coordinator.witnesses import WitnessService, WitnessSession
 from layerpool.environment import get_random, get_time_s
 from layerpool.models.interface import ModelManifest
@@ -18,6 +19,7 @@ from layerpool.protocol.messages import (
     CoordinatorList,
     GenerationRenewal,
     Message,
+    NameConflict,
     OriginReport,
     Registration,
     ReportInterval,
@@ -49,6 +51,7 @@ class WorkerSession:
     origin_sent_bytes: int = 0
     report_interval_s: float = MIN_REPORT_INTERVAL_S  # as last requested
     expected_s: float = 0.0  # of the first report after a change of the interval
+    claims: NameClaims = field(default_factory=NameClaims)
 
     @property
     def deadline_s(self) -> float:
@@ -201,9 +204,12 @@ class WorkerRegistry:
         previous = self.sessions.get(name)
         is_same = previous and previous.connection.peer_incarnation == connection.peer_incarnation
         if previous and previous.is_responsive and not is_same:
-            raise PeerRefusedError(
-                f"the name {name!r} is in use by the worker at {previous.registration.address}"
-            )
+            reason = f"the name {name!r} is in use by the worker at {previous.registration.address}"
+            previous.claims.record_refusal(connection.peer_incarnation, registration.address.host)
+            if connection.peer_incarnation in previous.claims.find_clones(previous.last_report_s):
+                connection.send(NameConflict())
+                reason += f", which has the same credentials. {CLONE_REMEDY}"
+            raise PeerRefusedError(reason)
 
     def remove_session(self, session: WorkerSession) -> None:
         session.connection.close()

@@ -17,6 +17,7 @@ from layerpool.configuration import (
     check_utf8_text,
     load_config,
 )
+from layerpool.desktop.cgroups import read_cpu_quota
 from layerpool.desktop.schedule import CpuFraction, Gigabytes, MemoryGigabytes, ScheduleWindow
 from layerpool.security.interface import Role
 from layerpool.settings import DEFAULT_WORKER_PORT, WorkerLimits
@@ -42,8 +43,11 @@ def get_default_data_directory(role: Role) -> str:
 
 
 def get_default_thread_count() -> int:
+    """Threads beyond the affinity or the quota would spin while the others wait for a core."""
+    from layerpool.models.parallel import get_core_count
+
     core_count = psutil.cpu_count(logical=False) or os.cpu_count() or 1
-    return max(1, int(core_count * DEFAULT_RESOURCE_SHARE))
+    return max(1, int(min(core_count * DEFAULT_RESOURCE_SHARE, get_core_count(), read_cpu_quota())))
 
 
 class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -62,9 +66,7 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reserved_memory_gb: Gigabytes | None = None
     disk_gb: Gigabytes | None = None
     cpu_fraction: CpuFraction = 1.0
-    threads: Annotated[int, msgspec.Meta(ge=1, le=1024)] = msgspec.field(
-        default_factory=get_default_thread_count
-    )
+    threads: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     nice: Annotated[int, msgspec.Meta(ge=0, le=19)] = 10
     # Gains: a serving desktop does not suspend, which the pool would handle as a crash. Off because
     # it overrides the user's power settings. Turn it on where desktops sleep when idle.

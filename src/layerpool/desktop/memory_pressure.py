@@ -1,14 +1,16 @@
-"""How much memory the desktop's other programs leave to the worker."""
+"""How much memory the desktop's other programs and the cgroups' limits leave to the worker."""
 
 import sys
 from typing import NamedTuple
 
 import psutil
 
+from layerpool.desktop.cgroups import list_memory_limits
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
 MARGIN_SHARE = 0.1
 """Share of the allocatable memory left out of each new ceiling, so that noise does not cross it."""
+MAX_RESERVED_CGROUP_SHARE = 0.1
 MIN_RECOVERY_S = 60.0
 MAX_RECOVERY_S = 1920.0
 UNLIMITED_BYTES = sys.maxsize
@@ -69,7 +71,14 @@ def measure_allocatable_bytes(process: psutil.Process, reserved_bytes: int) -> i
 
     The result does not depend on how much the process holds, so releasing memory cannot feed back
     into the ceiling. File-backed pages are subtracted because they already count as available.
+    The limit of each cgroup counts like a machine of that size, with a reserve in proportion.
     """
     usage = process.memory_info()
     private_bytes: int = usage.rss - getattr(usage, "shared", 0)
-    return max(0, private_bytes + psutil.virtual_memory().available - reserved_bytes)
+    machine = psutil.virtual_memory()
+    allocatable_bytes: int = private_bytes + machine.available - reserved_bytes
+    for limit_bytes, used_bytes in list_memory_limits(machine.total):
+        reserve_bytes = min(reserved_bytes, round(limit_bytes * MAX_RESERVED_CGROUP_SHARE))
+        foreign_bytes = max(0, used_bytes - private_bytes)
+        allocatable_bytes = min(allocatable_bytes, limit_bytes - foreign_bytes - reserve_bytes)
+    return max(0, allocatable_bytes)

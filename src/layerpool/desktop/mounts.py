@@ -11,6 +11,11 @@ from layerpool.desktop.disk import DiskError
 FSTAB_PATH = "/etc/fstab"
 
 
+def decode_mount_field(field: str) -> str:
+    """Replace the octal escapes of fstab and mountinfo."""
+    return re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), field)
+
+
 def check_mounts(directory: Path) -> None:
     """Raise `DiskError` if `directory` is on a file system in fstab that is not mounted."""
     try:
@@ -22,8 +27,7 @@ def check_mounts(directory: Path) -> None:
     for fields in map(str.split, lines):
         if len(fields) < 2 or fields[0].startswith("#") or not fields[1].startswith("/"):
             continue
-        name = re.sub(r"\\([0-7]{3})", lambda match: chr(int(match[1], 8)), fields[1])
-        mount_point = os.path.realpath(name)
+        mount_point = os.path.realpath(decode_mount_field(fields[1]))
         is_mounted = mount_point in mounted_paths or os.path.ismount(mount_point)
         if path.is_relative_to(mount_point) and not is_mounted:
             raise DiskError(

@@ -46,13 +46,21 @@ def select_host(interfaces: Iterable[Interface]) -> str:
     return min(interfaces, key=get_rank, default=Interface("lo", "127.0.0.1", 0)).host
 
 
+def is_address_replaced(advertised: Interface, interfaces: list[Interface]) -> bool:
+    """An unplugged cable leaves only worse addresses, and so replaces nothing."""
+    best_rank = min(map(rank_reachability, interfaces), default=None)
+    rank = rank_reachability(advertised)
+    is_present = any(interface.host == advertised.host for interface in interfaces)
+    return best_rank is not None and (best_rank < rank or (best_rank == rank and not is_present))
+
+
 def list_interfaces() -> list[Interface]:
     """Return an entry for each IPv4 address of each interface that is up."""
     statistics = psutil.net_if_stats()
     return [
-        Interface(name, address.address, statistics[name].speed)
+        Interface(name, address.address, device.speed)
         for name, addresses in psutil.net_if_addrs().items()
-        if name in statistics and statistics[name].isup
+        if (device := statistics.get(name.partition(":")[0])) and device.isup  # eth0:1 is an alias
         for address in addresses
         if address.family == socket.AF_INET
     ]

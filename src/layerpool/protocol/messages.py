@@ -103,6 +103,10 @@ class Welcome(Message, frozen=True):
     has_lease: bool = False  # which proves that `manifest` is of the pool's current model
 
 
+class NameConflict(Message, frozen=True):
+    """Precedes the refusal of a worker whose credentials another running process has too."""
+
+
 class RevokedCertificates(Record, frozen=True):
     """The part of the pool's policy that decides whether a certificate is revoked."""
 

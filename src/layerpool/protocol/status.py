@@ -31,6 +31,7 @@ DiagnosisCause = Literal[
     "workers_incompatible",
     "worker_error",
     "memory_fault",
+    "credentials_cloned",
     "link_cut",
     "insufficient_memory",
     "loading",
@@ -121,6 +122,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     is_origin: bool = False  # also while it is unreachable
     was_in_service: bool = False  # it became unreachable with layers, or without a drain reason
     switch: str = ""  # the worker's `--switch` label; empty: unknown
+    clone_hosts: list[str] = []  # of refused workers that have its credentials
+    version: str = ""  # of layerpool, at its last connection; empty: unknown
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):

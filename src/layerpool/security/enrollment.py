@@ -8,6 +8,7 @@ import random
 import time
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime
+from enum import Enum, auto
 from pathlib import Path
 from typing import TypeVar
 
@@ -36,6 +37,14 @@ WARNING_INTERVAL_S = 30.0
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+
+class CloneEvidence(Enum):
+    """Why a worker's stored credentials may be those of another desktop."""
+
+    NONE = auto()
+    HOST_NAME = auto()  # it differs from that at the enrollment; a renamed desktop's does too
+    NAME_CONFLICT = auto()  # another process is connected with them
 
 
 class GetAuthorityCertificate(Request):
@@ -103,10 +112,12 @@ async def load_or_enroll(
     join_token: str | None,
     coordinator_addresses: Iterable[Address] = (),
     default_name: str = "worker",
+    clone_evidence: CloneEvidence = CloneEvidence.NONE,
 ) -> NodeCredentials:
     """Return a worker's stored credentials, or enroll if they do not match `name` and the token.
 
     Without `name`, an enrolled worker keeps its name, and a new one proposes `default_name`.
+    So does a clone: after `HOST_NAME` with a new token, and after `NAME_CONFLICT` with any token.
     `coordinator_addresses` is iterated again at each attempt, so the caller may extend it.
     """
     certificates.validate_node_name(name or default_name)
@@ -136,10 +147,12 @@ async def load_or_enroll(
         return stored
     if stored and stored.pool_id != token.pool_id:
         stored = None
-    name = stored.identity.name if stored else name
+    if stored and clone_evidence is CloneEvidence.NONE:
+        name = stored.identity.name
     if stored and stored.expiry < datetime.now(UTC):
         stored = None
-    if stored and get_token_id(stored.identity) == token.token_id:
+    is_same_token = stored and get_token_id(stored.identity) == token.token_id
+    if stored and is_same_token and clone_evidence is not CloneEvidence.NAME_CONFLICT:
         return stored
 
     data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)

@@ -69,6 +69,7 @@ class Connection:
     ) -> None:
         self.peer = peer
         self.peer_incarnation = 0
+        self.peer_version = ""
         self._link = link
         self._reader = reader
         self._transport = transport

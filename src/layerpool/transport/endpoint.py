@@ -167,4 +167,5 @@ class Endpoint:
         if self._is_revoked(connection.peer):
             raise PeerRefusedError(f"the certificate of {hello.node!r} is revoked")
         connection.peer_incarnation = hello.incarnation
+        connection.peer_version = hello.software_version
         return hello

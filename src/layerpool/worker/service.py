@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 
+from layerpool.desktop.advertised_host import HostSelector
 from layerpool.desktop.generation_file import GenerationFile
 from layerpool.desktop.state_files import read_state
 from layerpool.environment import get_random, get_time_s
@@ -19,6 +20,7 @@ from layerpool.protocol.messages import (
     LocateWeights,
     LogRequest,
     Message,
+    NameConflict,
     OriginReport,
     PeerTestRequest,
     ProbeRequest,
@@ -49,6 +51,7 @@ HEARTBEAT_INTERVAL_S = 0.1
 HEARTBEATS_PER_FOLLOWER_REPORT = round(MIN_REPORT_INTERVAL_S / HEARTBEAT_INTERVAL_S)
 RECONNECT_DELAY_S = 0.4
 REFUSED_RECONNECT_DELAY_S = 2.0
+ADDRESS_POLL_INTERVAL_S = 1.0
 LOCATE_TIMEOUT_S = 2.0
 RENEWAL_TIMEOUT_S = 1.0
 GENERATION_SAVE_TIMEOUT_S = 0.5  # after which a worker with a hanging disk reports it unsaved
@@ -70,6 +73,7 @@ class Worker:
         expected_model_digest: str = "",
     ) -> None:
         """`expected_model_digest` is from the `ModelChangedError` of the previous `Worker`."""
+        self.name_conflict = asyncio.Event()  # another running process has these credentials
         self._host = host or Host()
         self._settings = settings
         self._limits = limits
@@ -81,6 +85,8 @@ class Worker:
         self._weight_server = WeightServer(
             self._endpoint.link, self._get_weights, self._origin_model
         )
+        self._backend: Backend | None = None
+        self._thread_count = settings.thread_count
         self._runtime: WorkerRuntime | None = None
         self._runtime_lock = asyncio.Lock()
         self._model_digest = ""
@@ -91,7 +97,10 @@ class Worker:
         self._port = 0
         self._cache_expiry = CacheExpiry()
         self._addresses = dict.fromkeys(settings.coordinator_addresses)
-        self._reachable_addresses: set[Address] = set()
+        self._source_hosts: dict[Address, str] = {}  # by each address at which one answers
+        self._pool_addresses: list[Address] = []  # that the coordinators advertise
+        self._host_selector = HostSelector(settings.listen_address.host, settings.advertised_host)
+        self._advertised_host = ""  # in all present registrations
         self._generation_file = GenerationFile(settings.data_directory)
         self._signed_peer_list = b""
         try:
@@ -119,6 +128,11 @@ class Worker:
         if self._runtime:
             self._runtime.set_limits(limits)
 
+    def set_thread_count(self, thread_count: int) -> None:
+        self._thread_count = thread_count
+        if self._backend:
+            self._backend.set_thread_count(thread_count)
+
     def add_coordinator_address(self, address: Address) -> None:
         if address not in self._addresses:
             self._addresses[address] = None
@@ -136,6 +150,7 @@ class Worker:
             for address in self._addresses:
                 self._tasks.start_task(self._maintain_connection(address))
             self._tasks.start_task(self._send_reports())
+            self._tasks.start_task(self._follow_address_changes())
             try:
                 await self._tasks.supervise_tasks()
             finally:
@@ -181,7 +196,8 @@ class Worker:
         for address in addresses:
             self.add_coordinator_address(address)
         if addresses:
-            addresses = [*addresses, *sorted(self._reachable_addresses.difference(addresses))]
+            self._pool_addresses = addresses
+            addresses = [*addresses, *sorted(self._source_hosts.keys() - addresses)]
             self._host.write_state(self._settings.data_directory / ADDRESS_FILE_NAME, addresses)
 
     def _save_peer_list(self, signed_list: bytes) -> None:
@@ -222,13 +238,13 @@ class Worker:
             delay_s = RECONNECT_DELAY_S
             try:
                 async with self._endpoint.connect(address, "control", "coordinator") as connection:
-                    self._reachable_addresses.add(address)
+                    self._source_hosts[address] = connection.local_host
                     if connection.peer_incarnation in self._connections:  # a second address
                         delay_s = REFUSED_RECONNECT_DELAY_S
                     else:
                         await self._serve_coordinator(connection)
             except CONNECTION_ERRORS as error:
-                self._reachable_addresses.discard(address)
+                self._source_hosts.pop(address, None)
                 if isinstance(error, PeerRefusedError):
                     delay_s = REFUSED_RECONNECT_DELAY_S
                 if repr(error) != last_error:
@@ -236,22 +252,41 @@ class Worker:
                 last_error = repr(error)
             await asyncio.sleep(delay_s * get_random().uniform(0.5, 1.5))
 
+    def _update_address(self) -> Address:
+        """After a change, the worker registers again with each coordinator."""
+        if not self._registered_incarnations:
+            self._host_selector.clear_selection()
+        host = self._host_selector.select_host(self._source_hosts, self._pool_addresses)
+        if host != self._advertised_host and self._registered_incarnations:
+            logger.warning("advertising %s instead of %s", host, self._advertised_host)
+            for incarnation in self._registered_incarnations:
+                self._connections[incarnation].close()
+        self._advertised_host = host
+        return Address(host, self._port)
+
+    async def _follow_address_changes(self) -> None:
+        while True:
+            await asyncio.sleep(ADDRESS_POLL_INTERVAL_S)
+            if self._registered_incarnations:
+                self._update_address()
+
     async def _serve_coordinator(self, connection: Connection) -> None:
         self._connections[connection.peer_incarnation] = connection
         try:
             welcome = await self._receive_welcome(connection)
-            host = self._settings.advertised_host or connection.local_host
-            address, is_origin = Address(host, self._port), self._origin_model is not None
+            is_origin = self._origin_model is not None
             async with self._runtime_lock:
                 self._check_model(connection, welcome)
                 try:
                     if not self._model_digest:
                         await self._start_model(welcome.manifest)
                 except LayerpoolError as error:
+                    address = self._update_address()
                     connection.send(Registration(address, is_origin, "", "", str(error)))
                     with contextlib.suppress(*CONNECTION_ERRORS):
                         await connection.receive()  # the refusal: the coordinator has the cause
                     raise
+            address = self._update_address()
             connection.send(
                 Registration(
                     address,
@@ -263,9 +298,12 @@ class Worker:
                 )
             )
             self._registered_incarnations[connection.peer_incarnation] = FollowerSchedule()
+            while isinstance(message := (await connection.receive())[0], NameConflict):
+                self.name_conflict.set()  # a refusal follows
             logger.info("connected to coordinator %r as %s", connection.peer.name, address)
             while True:
-                self._handle_message(connection, (await connection.receive())[0])
+                self._handle_message(connection, message)
+                message, _ = await connection.receive()
         finally:
             del self._connections[connection.peer_incarnation]
             self._registered_incarnations.pop(connection.peer_incarnation, None)
@@ -289,7 +327,7 @@ class Worker:
         if self._origin_model:
             self._model_digest = self._origin_model.manifest.digest
             return
-        backend: Backend = self._host.create_backend(manifest, self._settings.thread_count)
+        backend = self._backend = self._host.create_backend(manifest, self._thread_count)
         self._known_answer = await asyncio.to_thread(backend.compute_known_answer)
         if self._known_answer != manifest.known_answer:
             raise LayerpoolError(

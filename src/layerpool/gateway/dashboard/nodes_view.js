@@ -106,6 +106,7 @@ export class NodesView {
         describe("strong", { title: `${node.address} ${node.failure_domain}` }, node.name),
         this.#status.pipelines.length > 1 && Boolean(pipeline) &&
           describeText("muted unbroken", ` pipeline ${pipeline.pipeline_id}`),
+        Boolean(node.version) && describeText("muted unbroken", ` v${node.version}`),
       ],
       state: [describeText(className, label), detail && describe("small", {}, describeMessage(detail))],
       speed: isActive && node.speed !== null &&
