@@ -52,8 +52,7 @@ def release_interrupted_requests(monkeypatch):
 
 
 def resume_without_slot(monkeypatch):
-    old_text = "len(account.running) < limit"
-    replace_source(monkeypatch, RequestLedger, "_assign_slots", old_text, "True")
+    replace_source(monkeypatch, RequestLedger, "_assign_slots", "requests[:limit]", "requests")
 
 
 def cancel_after_end(monkeypatch):

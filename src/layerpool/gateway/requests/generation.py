@@ -118,7 +118,10 @@ class Generation:
 
     @property
     def is_in_use(self) -> bool:
-        return bool(self.reader_count) or self.status == "running" or self.is_unconfirmed
+        """A report of a finished request only restarts its retention, and may be lost."""
+        is_finished = self.phase in FINAL_PHASES and self.status != "abandoned"
+        needs_report = self.is_unconfirmed and not is_finished
+        return bool(self.reader_count) or self.status == "running" or needs_report
 
     @property
     def is_awaited(self) -> bool:
@@ -255,7 +258,7 @@ class Generation:
     def repeat_reports(self) -> None:
         """The ledger may have lost everything that it had not stored."""
         is_admitting = self.state is None and self.status == "running"
-        if self.is_in_use and not is_admitting:
+        if (self.is_in_use or self.is_unconfirmed) and not is_admitting:
             self._reported_count = self.state.token_count if self.state else 0
             self._context.schedule_report(self, Urgency.IMMEDIATE)
 

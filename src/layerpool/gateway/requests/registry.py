@@ -326,7 +326,7 @@ class GenerationRegistry:
                 self._tasks.start_task(self._start_background_request(update))
 
     def repeat_reports(self) -> None:
-        for generation in self.table.active.values():
+        for generation in self.table.list_generations():
             generation.repeat_reports()
 
     def send_reports(self, includes_tokens: bool = False) -> None:
@@ -411,15 +411,12 @@ class GenerationRegistry:
             return
         generation.supervise_stream()
         now_s, record = get_time_s(), generation.record
-        is_pending = generation.status != "closed" or record.is_background
-        idle_s = (
-            now_s - generation.progress_s if generation.is_awaited and is_pending else -math.inf
-        )
-        if idle_s > self._stall_timeout_s and not (generation.has_ended or generation.error):
+        is_pending = generation.is_awaited and not (generation.has_ended or generation.error)
+        is_pending &= generation.status != "closed" or record.is_background
+        is_revoked = self._api_keys.is_revoked(record.request.api_key_id)
+        if is_pending and now_s - generation.progress_s > self._stall_timeout_s:
             generation.end_readers(self._create_stall_error(generation), is_interrupted=True)
-        elif generation.status == "running" and self._api_keys.is_revoked(
-            record.request.api_key_id
-        ):
+        elif is_revoked and generation.status == "running":
             generation.fail_computation(ApiError(401, "invalid_api_key", "the API key was revoked"))
         is_due = now_s - generation.reported_s > self._retention.activity_interval_s
         if is_due and not record.is_background:  # restarts its retention time

@@ -33,6 +33,9 @@ class GenerationTable:
             return self._idle[request_id][0]
         return self.active.get(request_id)
 
+    def list_generations(self) -> list[Generation]:
+        return [*self.active.values(), *(generation for generation, _, _ in self._idle.values())]
+
     def activate_generation(self, generation: Generation) -> None:
         """Also call this now and then for an active one, to count its new tokens."""
         request_id, value_count = generation.request_id, generation.value_count
