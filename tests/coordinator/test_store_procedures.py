@@ -8,6 +8,7 @@ import os
 import shutil
 import threading
 import time
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -122,7 +123,7 @@ async def test_pool_with_another_model_stays_on_sqlite(local):
 
 
 async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
-    local, etcd_options, cluster, caplog
+    local, etcd_options, cluster, caplog, monkeypatch
 ):
     """The restarted coordinator does not wait for the store at its start."""
     async with local.open_node(**etcd_options) as node:
@@ -132,7 +133,11 @@ async def test_existing_etcd_is_not_converted_while_an_earlier_release_runs(
     entries = await store.get_prefix("")
     async with local.open_node(**etcd_options):
         await wait_until(lambda: "upgrade coordinator c1" in caplog.text)
-        await asyncio.sleep(1)
+        failing_read = AsyncMock(side_effect=StoreUnavailableError("etcd restarts"))
+        with monkeypatch.context() as patch:
+            patch.setattr("layerpool.migrations.runner.read_schema_version", failing_read)
+            await wait_until(lambda: failing_read.called)
+        await asyncio.sleep(2)
         assert await store.get(policy.POLICY_KEY) == entries[policy.POLICY_KEY]
         assert await store.get(SCHEMA_KEY) is None
         await store.commit(deletes=[lease_key])

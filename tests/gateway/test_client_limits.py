@@ -1,4 +1,4 @@
-"""Clients thatse timeout is shorter than the wait for a status, or that do not reveal it."""
+"""Clients whose timeout is shorter than the wait for a status, or that do not reveal it."""
 
 import asyncio
 import json

@@ -1,12 +1,15 @@
 """After a coordinator's death, each stream finds its tokens, and the pipeline with its cache."""
 
+import asyncio
+
 import msgspec
 import pytest
 
 from layerpool.gateway import router
 from layerpool.protocol.messages import CoordinatorReport, LedPipeline
 from layerpool.protocol.plans import PoolLayout
-from tests.gateway.fakes import wait_until
+from tests.gateway.events import join_text, read_events
+from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.stored_requests import (
     wait_for_state,
 )
@@ -50,3 +53,17 @@ async def test_move_before_the_first_token_is_stored(start_gateway, session, sto
     async with resume_stream(session, second, request_id):
         await wait_until(lambda: second.backend.streams)
     assert second.backend.streams[0].pipeline_id == 3
+
+
+async def test_simultaneous_resumes_all_get_their_stored_tokens(start_gateway, create_client):
+    """No stream recomputes a token after the crash of the gateway that also ran the ledger."""
+    first, second, client = await start_gateway(), await start_gateway(), await create_client()
+    stream_count = 400
+    streams = await asyncio.gather(
+        *(client.open_stream(first, 5, max_tokens=6) for _ in range(stream_count))
+    )
+    await client.wait_for_usage(first, stream_count, 3 * stream_count, 5 * stream_count)
+    await first.kill()
+    results = await asyncio.gather(*(read_events(client.resume_stream(second, x)) for x in streams))
+    assert {join_text(events[:-1]) for events in results} == {get_expected_text(1, 6)}
+    assert [stream.known_count for stream in second.backend.streams] == [5] * stream_count

@@ -7,9 +7,7 @@ import pytest
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.events import read_event, read_events, read_json
 from tests.gateway.fakes import wait_until
-from tests.gateway.stored_requests import (
-    wait_until_removed,
-)
+from tests.gateway.stored_requests import list_request_keys, wait_until_removed
 
 TOKEN_COUNT = 10
 PAUSE_TOKEN_COUNT = 3
@@ -182,12 +180,18 @@ async def test_unacknowledged_commit_decides_the_outcome(gateways, session, stor
 
 
 async def test_expiry_deletes_the_outcome_and_permits_no_other(start_gateway, session, store):
+    """`second` misses the cancellation and the expiry, and then reports the whole output."""
     first, second = [await start_gateway(result_retention_days=2.4 / 86400) for _ in range(2)]
-    response = await start_paused_response(session, first)
-    await response.send_cancellation(second)
+    response = await start_paused_response(session, second)
+    await second.ledger_host.disconnect_gateway(second)
+    await response.send_cancellation(first)
     await wait_until_removed(store, response.id)
-    await finish_computation(first)
-    await response.get_body(first, 404)
+    await finish_computation(second)
+    assert len(second.backend.streams[0].token_ids) == TOKEN_COUNT
+    second.ledger_host.reconnect_gateway(second)
+    for gateway in (second, first):
+        await response.get_body(gateway, 404)
+    assert not await list_request_keys(store, response.id)
 
 
 async def test_output_above_the_commit_size_limit(gateways, session, monkeypatch):

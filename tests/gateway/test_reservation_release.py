@@ -323,14 +323,17 @@ async def test_status_of_a_resume_precedes_the_search_for_stop_strings(
 ):
     first, second = gateways
     stream = await client.create_closed_stream(first, 5, stop="0", max_tokens=9)
-    may_search, scan_stored_tokens = asyncio.Event(), Output.scan_stored_tokens
+    is_searching, may_search = asyncio.Event(), asyncio.Event()
+    scan_stored_tokens = Output.scan_stored_tokens
 
     async def scan_after_event(output):
+        is_searching.set()
         await may_search.wait()
         await scan_stored_tokens(output)
 
     monkeypatch.setattr(Output, "scan_stored_tokens", scan_after_event)
     async with asyncio.timeout(10), client.resume_stream(second, stream) as resume:
+        await is_searching.wait()
         assert await resume.content.readline()
         may_search.set()
         assert (await read_events(resume))[-2]["choices"][0]["token_index"] == 8

@@ -114,7 +114,7 @@ def may_hold_reservation(request, refusal, window):
         return False
     if request.released_s is not None:
         return request.released_s > refusal.sent_s
-    is_interrupted = last.ending not in ("done", "closed") or len(request.exchanges) > 1
+    is_interrupted = last.ending != "done" and (last.ending != "closed" or last is not first)
     return is_interrupted or last.ended_s > refusal.sent_s - DISCONNECTION_TIME_S
 
 

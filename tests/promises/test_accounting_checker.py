@@ -1,6 +1,6 @@
 import pytest
 
-from tests.promises.accounting_checker import check_accounting_history
+from tests.promises.accounting_checker import check_accounting_history, may_hold_reservation
 from tests.promises.history import (
     Chunk,
     Deletion,
@@ -88,6 +88,13 @@ def test_refused_resume(ending, kind, expected):
     stream.exchanges.append(resume)
     usage = KeyUsage("key", 1, 12, [stream], (1, 2, 6))
     assert list_broken_promises(key_usages=[usage], faults=[Fault(kind, 101.0, 105.0)]) == expected
+
+
+def test_finished_resume_holds_no_reservation_after_a_power_loss():
+    stream = create_stream(6, "broken")
+    stream.exchanges.append(Exchange("b", 104.0, 5, 200, ending="done", ended_s=105.0))
+    refusal = Exchange("b", 120.0, status=429, error_code="daily_tokens_reserved", ended_s=120.0)
+    assert not may_hold_reservation(stream, refusal, Window("power_loss", 101.0, 130.0, url="a"))
 
 
 @pytest.mark.parametrize(
