@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
+import stat
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -54,6 +55,8 @@ class BatchClient:
     async def submit_file(self, path: Path, window: str, is_new: bool) -> tuple[Batch, bool]:
         """Return the batch, and whether it is new. Without `is_new`, equal content shares one."""
         try:
+            if not stat.S_ISREG(path.stat().st_mode):
+                raise LayerpoolError(f"{path} is not a regular file; save the requests in one")
             with path.open("rb") as file:
                 digest = hashlib.file_digest(file, "sha256").hexdigest()
         except OSError as error:

@@ -81,10 +81,9 @@ class BatchRun:
             writer.update_batch(status="in_progress", deadline_s=deadline_s, started_unix_s=now_s)
         if self._find_ending() is None:
             await self._run_lines()
-        batch = writer.batch
-        if batch.open_indexes or batch.end_index < batch.input.line_count:
-            ending = self._find_ending()
-            assert ending is not None
+        batch, ending = writer.batch, self._find_ending()
+        has_lines = batch.open_indexes or batch.end_index < batch.input.line_count
+        if ending and (has_lines or ending[0] == "cancelled"):
             writer.update_batch(ending=ending)
             await self._end_lines(ending[1])
         writer.end_batch(self._get_ticket().cancelling_unix_s)
