@@ -59,7 +59,7 @@ def test_throughput(start_pool, tmp_path, token_cost_ms):
     )
     create_model(tmp_path / "model", config)
     pool = start_pool([WorkerSpec(f"desk-{i}", 4 * 10**8) for i in range(2)], tmp_path / "model")
-    sdk, line_count = create_sdk(pool), 2000 if token_cost_ms > 0.01 else 6000
+    sdk, line_count = create_sdk(pool), 2000 if token_cost_ms > 0.01 else 4000
     asyncio.run(run_closed_loop(pool, create_random_lines(500, seed=99), 400))
     for seed in range(3):
         # Equal lengths with other prompts, so that the second run reuses no prefix.

@@ -153,6 +153,14 @@ async def test_a_failed_line_is_not_charged(user, gateway):
     await user.check_usage(batch)
 
 
+async def test_an_unexpected_error_fails_only_its_line(user, gateway):
+    encode_text = gateway.model.tokenizer.encode
+    gateway.model.tokenizer.encode = lambda text: encode_text(text) if text == "abc" else 1 / 0
+    lines = [create_line(0, prompt="x"), create_line(1)]
+    _, answers, errors = await user.read_results(await user.create_batch(lines))
+    assert (list(answers), errors["r0"]["response"]["status_code"]) == (["r1"], 500)
+
+
 async def test_lines_yield_their_slots(create_user, gateway):
     user = await create_user(gateway, max_concurrent_requests=2)
     gateway.backend.token_limit = 0

@@ -24,7 +24,7 @@ from layerpool.models.interface import JsonObject, Model
 from layerpool.settings import PoolSettings
 from layerpool.store.interface import Store
 
-MAX_KEY_BATCH_COUNT = 100  # unfinished ones; each holds up to about 1 MB of its input in memory
+MAX_KEY_BATCH_COUNT = 100  # unfinished ones; each holds a few lines in memory
 MAX_WINDOW_DAY_COUNT = 365
 MAX_ADMIN_ENDED_COUNT = 100
 

@@ -4,28 +4,18 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import hashlib
 from collections import defaultdict
+from collections.abc import Callable
 
-import msgspec
-
-from layerpool.errors import PoolOverloadedError, PoolUnavailableError, PromptTooLargeError
-from layerpool.gateway.batches.layout import API_BY_ENDPOINT, BatchRecord, WaitReason
-from layerpool.gateway.batches.lines import Line, parse_envelope
-from layerpool.gateway.bodies import SMALL_BODY_BYTES, decode_object
-from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.errors import PoolUnavailableError, PromptTooLargeError
+from layerpool.gateway.batches.layout import BatchRecord, WaitReason
+from layerpool.gateway.batches.lines import Line
+from layerpool.gateway.batches.preparation import PreparedLine, get_request_id, prepare_line
+from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.openai.parameters import (
-    ChatBody,
-    CompletionBody,
-    GenerationBody,
-    ResponseBody,
-    parse_body,
-)
-from layerpool.gateway.openai.responses import select_echoed_fields
+from layerpool.gateway.keys.loop_share import REQUEST_COST
 from layerpool.gateway.requests.admission import Admissions, create_choice
-from layerpool.gateway.requests.preparation import Admission
-from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord, get_choice_id
+from layerpool.gateway.requests.records import RequestRecord, get_choice_id
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.requests import Request
 from layerpool.ledger.service import LedgerService
@@ -40,21 +30,7 @@ MAX_STARTED_LINE_COUNT = 1024
 MAX_QUEUED_TOKEN_COUNT = 2**20  # in the prompts of the queued lines of one key
 ROOM_INTERVAL_S = 0.02
 LIMIT_INTERVAL_S = 0.25
-
-_BODY_TYPES: dict[Api, type[GenerationBody]] = {
-    "chat": ChatBody,
-    "completion": CompletionBody,
-    "response": ResponseBody,
-}
-
-
-def compute_line_digest(batch: BatchRecord, line_index: int) -> bytes:
-    return hashlib.blake2b(line_index.to_bytes(4), key=batch.secret).digest()
-
-
-def get_request_id(batch: BatchRecord, line_index: int) -> str:
-    prefix = ID_PREFIXES[API_BY_ENDPOINT[batch.endpoint]]
-    return prefix + compute_line_digest(batch, line_index)[:16].hex()
+LINE_COST = 4 * REQUEST_COST  # of the event loop's time, with the start of its stream
 
 
 class Feeder:
@@ -93,26 +69,45 @@ class Feeder:
             requests.append(request)
         return requests
 
-    async def admit_line(
-        self, batch: BatchRecord, line: Line, requests: list[Request]
-    ) -> list[Request]:
-        """Return the requests of all choices, or raise the `ApiError` that is the line's result.
+    async def has_all_choices(self, requests: list[Request]) -> bool:
+        if not requests:
+            return False
+        record = await self._registry.read_record(requests[0].request_id, requests[0].state)
+        return record.choice_count == len(requests)
 
-        `requests` are those of an earlier admission.
+    async def admit_lines(
+        self,
+        batch: BatchRecord,
+        lines: list[tuple[Line, list[Request]]],
+        handle_line: Callable[[Line, list[Request], ApiError | None], None],
+    ) -> None:
+        """Each line comes with the requests of an earlier, incomplete admission.
+
+        `handle_line` gets the requests of all its choices, or the error that is its result.
+        One call of a thread prepares all lines, because each costs iterations of the event loop.
         """
-        if requests:
-            record = await self._registry.read_record(requests[0].request_id, requests[0].state)
-            if record.choice_count == len(requests):
-                return requests
         async with self._locks[batch.key_id]:
-            while not self._has_room(batch.key_id):
-                await asyncio.sleep(ROOM_INTERVAL_S)
-            try:
-                while (added := await self._try_admission(batch, line, len(requests))) is None:
-                    await asyncio.sleep(LIMIT_INTERVAL_S)
-            finally:
-                self._wait_reasons.pop(batch.key_id, None)
-        return requests + added
+            await self._wait_for_room(batch.key_id)
+            key, model = await self._api_keys.find_key(batch.key_id), self._registry.context.model
+            assert key is not None  # a revoked key stays in the store
+            results = await self._admissions.threads.run_call(
+                (key.id, "batch"), lambda: [prepare_line(batch, x, key, model) for x, _ in lines]
+            )
+            for (line, requests), result in zip(lines, results, strict=True):
+                if isinstance(result, PreparedLine):
+                    await self._wait_for_room(key.id)
+                    outcome = await self._admit_choices(key.id, result, len(requests))
+                else:
+                    outcome = result
+                if isinstance(outcome, ApiError):
+                    handle_line(line, requests, outcome)
+                else:
+                    handle_line(line, requests + outcome, None)
+
+    async def _wait_for_room(self, key_id: str) -> None:
+        await self._api_keys.loop_shares.wait_for_time(key_id, LINE_COST)
+        while not self._has_room(key_id):
+            await asyncio.sleep(ROOM_INTERVAL_S)
 
     def _has_room(self, key_id: str) -> bool:
         account = self._service.ledger.accounts.by_key[key_id]
@@ -132,60 +127,32 @@ class Feeder:
         lines = self._service.ledger.accounts.by_key[key_id].lines
         return has_limit and any(request.refusal for request in lines)
 
-    async def _try_admission(
-        self, batch: BatchRecord, line: Line, first_choice_index: int
-    ) -> list[Request] | None:
-        """Return None if the gateway is overloaded, or is switching to another model."""
-        try:
-            self._registry.check_model()
-            admission = await self._parse_line(batch, line)
-            records = (await self._admissions.create_records(admission))[first_choice_index:]
-        except (PoolOverloadedError, PoolUnavailableError):
-            return None
-        key_id, has_token_limit = batch.key_id, admission.body.get_token_limit()[1] is not None
-        gateway_id, choices = self._backend.ledger.gateway_id, self._create_choices(records)
+    async def _admit_choices(
+        self, key_id: str, line: PreparedLine, first_choice_index: int
+    ) -> list[Request] | ApiError:
+        service, gateway_id = self._service, self._backend.ledger.gateway_id
+        choices = self._create_choices(line.records[first_choice_index:])
         for choice in choices:  # an earlier ledger may have had this gateway compute them
             self._registry.table.remove_generation(choice.request_id)
-        while True:
-            count = self._compute_reservation(key_id, choices, has_token_limit)
-            if not self._reserve_space(choices):
-                self._wait_reasons[key_id] = "store_full"
-            elif not self._has_exhausted_line(key_id) and (
-                requests := await self._service.admit_batch_line(gateway_id, key_id, choices, count)
-            ):
-                for choice in choices:
-                    prompt_count = choice.prompt_usage.prompt_token_count
-                    self._registry.context.metrics.record_prompt(prompt_count)
-                return requests
-            else:
-                self._wait_reasons[key_id] = "daily_token_limit"
-            await asyncio.sleep(LIMIT_INTERVAL_S)
-
-    async def _parse_line(self, batch: BatchRecord, line: Line) -> Admission:
-        api, model_name = API_BY_ENDPOINT[batch.endpoint], batch.model_name
-
-        def parse_fields() -> tuple[GenerationBody, dict[str, object]]:
-            fields = decode_object(bytes(parse_envelope(line).body))
-            return parse_body(fields, _BODY_TYPES[api], model_name), select_echoed_fields(fields)
-
-        is_small = len(line.text) <= SMALL_BODY_BYTES
-        body, echoed_fields = parse_fields() if is_small else await asyncio.to_thread(parse_fields)
-        if isinstance(body, ResponseBody) and body.previous_response_id is not None:
-            problem = "not supported in a batch; send the whole conversation in input"
-            raise ParameterError("previous_response_id", problem, "unsupported_parameter")
-        if (key := await self._api_keys.find_key(batch.key_id)) is None:
-            raise ApiError(401, "invalid_api_key", "the API key is unknown")
-        return Admission(
-            api=api,
-            body=msgspec.structs.replace(body, store=False),
-            key=key,
-            request_id=get_request_id(batch, line.line_index),
-            default_seed=int.from_bytes(compute_line_digest(batch, line.line_index)[16:22]),
-            created_unix_s=int(batch.created_unix_s),
-            history=[],
-            echoed_fields=echoed_fields | {"store": False, "background": False},
-            is_batch_line=True,
-        )
+        try:
+            while True:
+                count = self._compute_reservation(key_id, choices, line.has_token_limit)
+                if not self._reserve_space(choices):
+                    self._wait_reasons[key_id] = "store_full"
+                elif not self._has_exhausted_line(key_id) and (
+                    added := await service.admit_batch_line(gateway_id, key_id, choices, count)
+                ):
+                    for choice in choices:
+                        prompt_count = choice.prompt_usage.prompt_token_count
+                        self._registry.context.metrics.record_prompt(prompt_count)
+                    return added
+                else:
+                    self._wait_reasons[key_id] = "daily_token_limit"
+                await asyncio.sleep(LIMIT_INTERVAL_S)
+        except ApiError as error:
+            return error.with_traceback(None)
+        finally:
+            self._wait_reasons.pop(key_id, None)
 
     def _create_choices(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
         """Without a pipeline that can hold a line now, its stream selects one later."""

@@ -10,9 +10,9 @@ from msgspec.structs import astuple, replace
 
 from layerpool.environment import get_unix_time_s
 from layerpool.gateway.batches import layout
-from layerpool.gateway.batches.feeder import compute_line_digest, get_request_id
 from layerpool.gateway.batches.layout import BatchRecord, FileRecord
 from layerpool.gateway.batches.parts import PartEncoder
+from layerpool.gateway.batches.preparation import compute_line_digest, get_request_id
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.lazy_json import encode_pieces, split_json
 from layerpool.gateway.openai.completions import collect_completion

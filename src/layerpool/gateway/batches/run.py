@@ -25,6 +25,7 @@ from layerpool.protocol.ledger import Failure, RequestPhase
 COLLECTION_INTERVAL_S = 0.1
 SAVE_INTERVAL_S = 1.0
 OPEN_STEP_LINE_COUNT = 256
+GROUP_LINE_COUNT, GROUP_CHARACTER_COUNT = 32, 2**16  # of the lines that are prepared together
 MAX_UNSAVED_LINE_COUNT = 512
 MAX_FINISHED_LINE_COUNT = 512  # whose results are not written; the admissions then pause
 RENDER_LINE_COUNT = 16  # whose reads of the store overlap
@@ -104,16 +105,20 @@ class BatchRun:
             return "expired", _EXPIRY
         return None
 
-    async def _read_unfinished_lines(self) -> AsyncIterator[tuple[Line, bool]]:
-        """Yield each line without a result, and whether it may have requests."""
+    async def _read_unfinished_lines(self) -> AsyncIterator[tuple[Line, list[Request]]]:
+        """Yield each line without a result, with its requests. The logged record has it as open."""
         batch, splitter = self._writer.batch, LineSplitter()
         open_indexes = set(batch.open_indexes)
         chunks = read_content(self._registry.context.store, batch.input)
         while True:
             data = await anext(chunks, b"")
             for line in splitter.split_data(data):
-                if line.line_index >= batch.end_index or line.line_index in open_indexes:
-                    yield line, line.line_index in open_indexes
+                if line.line_index >= self._writer.batch.end_index:
+                    self._writer.open_lines(line.line_index + OPEN_STEP_LINE_COUNT)
+                if line.line_index >= batch.end_index:
+                    yield line, []
+                elif line.line_index in open_indexes:
+                    yield line, await self._feeder.load_requests(batch, line.line_index)
             if not data:
                 return
 
@@ -145,23 +150,27 @@ class BatchRun:
         await writer.save_results()
 
     async def _admit_lines(self) -> None:
-        writer, feeder = self._writer, self._feeder
-        async for line, is_open in self._read_unfinished_lines():
-            index = line.line_index
-            while self._finished_count >= MAX_FINISHED_LINE_COUNT:
-                await asyncio.sleep(COLLECTION_INTERVAL_S)
-            if index >= writer.batch.end_index:
-                writer.open_lines(index + OPEN_STEP_LINE_COUNT)
-            requests = await feeder.load_requests(writer.batch, index) if is_open else []
-            started = _StartedLine(_create_label(line), requests)
-            try:
-                started.requests = await feeder.admit_line(writer.batch, line, requests)
-            except ApiError as error:
-                error.__traceback__ = error.__context__ = None  # they refer to the body
-                started.error = error
-                self._finished_count += 1
-                await asyncio.sleep(0)
-            self._lines[index] = started
+        group: list[tuple[Line, list[Request]]] = []
+        async for line, requests in self._read_unfinished_lines():
+            if await self._feeder.has_all_choices(requests):
+                self._add_line(line, requests, None)
+                continue
+            group.append((line, requests))
+            character_count = sum(len(item.text) for item, _ in group)
+            if len(group) == GROUP_LINE_COUNT or character_count >= GROUP_CHARACTER_COUNT:
+                await self._admit_group(group)
+                group = []
+        if group:
+            await self._admit_group(group)
+
+    async def _admit_group(self, group: list[tuple[Line, list[Request]]]) -> None:
+        while self._finished_count >= MAX_FINISHED_LINE_COUNT:
+            await asyncio.sleep(COLLECTION_INTERVAL_S)
+        await self._feeder.admit_lines(self._writer.batch, group, self._add_line)
+
+    def _add_line(self, line: Line, requests: list[Request], error: ApiError | None) -> None:
+        self._lines[line.line_index] = _StartedLine(_create_label(line), requests, error)
+        self._finished_count += error is not None
 
     async def _end_lines(self, failure: Failure) -> None:
         """Give each remaining line its result: its answer if that is complete, or `failure`."""
@@ -170,11 +179,7 @@ class BatchRun:
             for request in started.requests:
                 ledger.cancel_request(request)
         self._lines.clear()
-        async for line, is_open in self._read_unfinished_lines():
-            index = line.line_index
-            if index >= writer.batch.end_index:
-                writer.open_lines(index + MAX_UNSAVED_LINE_COUNT)
-            requests = await self._feeder.load_requests(writer.batch, index) if is_open else []
+        async for line, requests in self._read_unfinished_lines():
             started = _StartedLine(_create_label(line), requests)
             if not started.is_completed:
                 started.error = failure

@@ -35,9 +35,7 @@ class Admissions:
         self._context = registry.context
         self._backend = registry.context.backend
         self._refused_key_ids: set[str] = set()  # whose last request has reached a limit
-        self._threads = FairExecutor(
-            ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT
-        )
+        self.threads = FairExecutor(ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT)
 
     async def admit_request(
         self,
@@ -61,7 +59,7 @@ class Admissions:
         self._check_choice_count(body.count_choices(), key)
         if key.id in self._refused_key_ids:  # a retry at a limit costs no tokenization
             await self.check_admission(key)
-        encoded_records = await self.create_records(admission)
+        encoded_records = await self._create_records(admission)
         await self._backend.wait_for_silent_workers()
         self._registry.check_model()
         self._registry.table.check_memory(key.id)
@@ -88,7 +86,7 @@ class Admissions:
             raise convert_failure(refusal)
 
     def close(self) -> None:
-        self._threads.close()
+        self.threads.close()
 
     async def _store_request(self, admit: Admit, generations: list[Generation]) -> None:
         """The generations exist before the call, because the ledger's updates precede its reply."""
@@ -128,16 +126,16 @@ class Admissions:
             message = f"the request has {choice_count} choices, but {problem}"
             raise ApiError(400, "request_too_large", message, "n")
 
-    async def create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
+    async def _create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
         """A new schema can take a second, which delays only that key's requests with a schema."""
         key_id = admission.key.id
         flow_id = key_id, admission.body.needs_grammar
         self._registry.table.check_memory(key_id)
-        if self._threads.count_calls(flow_id) >= MAX_KEY_ADMISSION_COUNT:
+        if self.threads.count_calls(flow_id) >= MAX_KEY_ADMISSION_COUNT:
             message = f"{MAX_KEY_ADMISSION_COUNT} requests of this API key are being validated"
             raise PoolOverloadedError(message)
-        call = partial(_encode_records, admission, self._context.model)
-        results = await self._threads.run_call(flow_id, call)
+        call = partial(encode_records, admission, self._context.model)
+        results = await self.threads.run_call(flow_id, call)
         cost = sum(REQUEST_COST + x.value_count // VALUES_PER_COST_UNIT for x, _ in results)
         await self._context.loop_shares.wait_for_time(key_id, cost)
         return results
@@ -162,7 +160,7 @@ def create_choice(record: RequestRecord, value: bytes, pipeline_id: int | None) 
     return NewChoice(request.request_id, value, request.max_tokens, usage, pipeline_id)
 
 
-def _encode_records(admission: Admission, model: Model) -> list[tuple[RequestRecord, bytes]]:
+def encode_records(admission: Admission, model: Model) -> list[tuple[RequestRecord, bytes]]:
     results, total_bytes = [], 0
     for record in create_records(admission, model):
         results.append((record, value := msgspec.msgpack.encode(record)))
