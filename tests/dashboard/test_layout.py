@@ -121,6 +121,13 @@ async def test_refresh_of_a_large_pool_changes_only_what_differs(dashboard, stat
     await expect(dashboard.locator("#nodes strong")).to_have_text(["desk-295"])
 
 
+async def test_version_fits_beside_the_name_on_a_phone(dashboard, status):
+    await dashboard.set_viewport_size({"width": 390, "height": 800})
+    status.nodes[0].version = "0.4.0"
+    await expect(get_node_row(dashboard, "desk-1").locator(".name")).to_have_text("desk-1 v0.4.0")
+    assert await dashboard.evaluate("document.documentElement.scrollWidth") <= 390
+
+
 async def test_desktop_on_both_routes(dashboard, status):
     status.pipelines[0].prompt_stages = [Stage(MARKUP_NODE_NAME, 0, 3), Stage("desk-1", 3, 8)]
     status.nodes[0].owned_layers = list(range(8))
