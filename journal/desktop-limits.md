@@ -113,6 +113,10 @@ which the worker's own layer files fill.
 Default threads follow the affinity and the quota. The kernels replace their thread pool between
 two calls, which changes no result. Restarting the worker would have cost its layers.
 
+On a running worker with a generated checkpoint, a quota of one core and a limit of 600 MB were set on
+its parent cgroup (v1). Within 3 s its threads went from 2 to 1 and its cap from 67.6 to 0.49 GB. The
+second thread returned without the quota, and all three completions had the same tokens.
+
 Not solved: two workers that load at once under one limit see each other only twice a second.
 
 ## Time zones
@@ -151,6 +155,11 @@ the coordinator observes would suit a NAT, but not a proxy before the coordinato
 The first version assumed that a lost address ends its connection. On real processes, a probe to the
 coordinator's old address hung for seconds after DHCP, and its source address was selected for good.
 Each candidate is now checked against the machine's interfaces.
+
+In one run of eight repeated boots, a remote worker did not return within 30 s after the coordinator had
+reopened its ports. Its log was lost. A test shows a race that fits: a TLS handshake that
+outlasted the listener got a handler of the stopped service, whose keep-alives held the worker there.
+A closed listener now aborts such connections.
 
 ## Idle cost
 

@@ -23,6 +23,7 @@ from layerpool.settings import Address
 from layerpool.transport import connection as connection_module
 from layerpool.transport.connection import CONNECTION_ERRORS, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import (
     MAX_HEADER_BYTES,
     MAX_PAYLOAD_BYTES,
@@ -236,5 +237,21 @@ async def test_a_revocation_during_a_handshake_still_gives_the_reason(server):
 
     server.endpoint._receive_hello = revoke_and_receive_hello
     with pytest.raises(PeerRefusedError, match="'desk' is revoked"):
+        async with server.client.connect(server.address, "control"):
+            pass
+
+
+async def test_handshake_that_ends_after_the_listener_has_closed_gets_no_handler(tmp_path):
+    server, loop = EchoServer(tmp_path), asyncio.get_running_loop()
+    handlers = {"control": server.echo_messages}
+    async with server.endpoint.listen(Address("127.0.0.1", 0), handlers) as port:
+        server.address = Address("127.0.0.1", port)
+        late_socket = socket.create_connection(server.address)
+        await server.check_unaffected()  # accepted after `late_socket`
+    context = server.credentials.client_context
+    server.client._create_transport = lambda _: loop.create_connection(
+        FrameReader, sock=late_socket, ssl=context, server_hostname=""
+    )
+    with pytest.raises(CONNECTION_ERRORS):
         async with server.client.connect(server.address, "control"):
             pass

@@ -74,6 +74,7 @@ class Endpoint:
     ) -> AsyncIterator[int]:
         """Serve each channel with its handler, and yield the bound port."""
         tasks: set[asyncio.Task[None]] = set()
+        is_listening = True
 
         def start_handler(reader: FrameReader, transport: asyncio.Transport) -> None:
             task = asyncio.create_task(handle_client(reader, transport))
@@ -81,6 +82,9 @@ class Endpoint:
             task.add_done_callback(tasks.discard)
 
         async def handle_client(reader: FrameReader, transport: asyncio.Transport) -> None:
+            if not is_listening:  # the TLS handshake has outlasted the listener
+                transport.abort()
+                return
             with self._open_connection(reader, transport) as connection:
                 try:
                     hello = await self._receive_hello(connection)
@@ -103,6 +107,7 @@ class Endpoint:
         try:
             yield server.sockets[0].getsockname()[1]
         finally:
+            is_listening = False
             server.close()
             for connection in self._connections:
                 connection.close()
