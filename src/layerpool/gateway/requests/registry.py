@@ -401,7 +401,8 @@ class GenerationRegistry:
 
     def _supervise_generation(self, generation: Generation) -> None:
         if not generation.is_in_use:
-            if generation.state is None or generation.phase is RequestPhase.DELETED:
+            state = generation.state
+            if state is None or state.is_batch_line or state.phase is RequestPhase.DELETED:
                 self.table.remove_generation(generation.request_id)
             else:
                 self.table.deactivate_generation(generation)
