@@ -10,6 +10,7 @@ import pytest
 from layerpool.coordinator.etcd.process import parse_error_line
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import issue_credentials
+from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX
 from tests.coordinator.command_pool import CommandPool
 
 TRACE_MARKERS = ("Traceback", "goroutine", ".go:", "stacktrace")
@@ -38,6 +39,11 @@ def fill_disk(directory):
     with contextlib.suppress(OSError), (directory / "filler").open("wb", buffering=0) as file:
         while True:
             file.write(bytes(2**16))
+
+
+def take_store_reserve(directory):
+    """Act as a program that takes the reserve's space as soon as the store releases it."""
+    (directory / f"store.sqlite{RESERVE_FILE_SUFFIX}").rename(directory / "other-filler")
 
 
 def check_log(pool, name, *expected_texts):
@@ -158,6 +164,7 @@ def test_full_or_read_only_disk_is_named(pool, mount_disk, tiny_model_path):
     pool.start_coordinator(0, tiny_model_path)
     pool.wait_for_log("c0", "Serving at")
     fill_disk(directory)
+    take_store_reserve(directory)
     admin_key = pool.read_access()["admin_key"]
     pool.send_request("/admin/keys", admin_key, {"name": "user"}, expected_status=503)
     check_log(pool, "c0", "disk is full; free space", "cannot use data directory")

@@ -94,3 +94,13 @@ async def test_deleted_response_is_not_served_from_memory_during_a_failover(star
     await asyncio.sleep(1.5)
     first.ledger_host.start_ledger()
     await lookup
+
+
+async def test_gateway_without_the_ledger_finds_a_deletion_in_the_store(start_gateway, session):
+    first, second = await start_gateway(), await start_gateway()
+    response = await read_json(post_body(session, second, input="a", max_output_tokens=2))
+    path = f"/v1/responses/{response['id']}"
+    await first.ledger_host.disconnect_gateway(second)
+    second.backend.is_cut_off = True
+    await read_json(session.delete(first.url + path))
+    await read_json(session.get(f"{second.url}{path}?stream=true"), 404)

@@ -63,6 +63,14 @@ async def test_retry_at_a_limit_is_refused_before_its_prompt_is_tokenized(gatewa
             gateway.model.tokenizer.encode = None  # a call would give a 500
 
 
+async def test_retries_with_several_choices_are_not_tokenized(gateway, create_client):
+    client = await create_client(max_concurrent_requests=2)
+    await client.open_stream(gateway)
+    await read_json(client.post_completion(gateway, n=2), 429)
+    gateway.model.tokenizer.encode = None  # a call would give a 500
+    await read_json(client.post_completion(gateway, n=2), 429)
+
+
 async def test_output_of_all_choices_is_limited(gateway, session, monkeypatch):
     monkeypatch.setattr(preparation, "MAX_OUTPUT_VALUE_COUNT", 200)
     body = {"n": 4, "logprobs": 3}

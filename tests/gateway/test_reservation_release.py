@@ -337,3 +337,24 @@ async def test_status_of_a_resume_precedes_the_search_for_stop_strings(
         assert await resume.content.readline()
         may_search.set()
         assert (await read_events(resume))[-2]["choices"][0]["token_index"] == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the admission sets is_id_sent")
+async def test_stream_whose_status_was_never_sent_reserves_nothing(
+    start_gateway, create_client, short_gateway_timeout, monkeypatch
+):
+    first, second = await start_gateway(), await start_gateway()
+    client, is_stored = await create_client(max_tokens_per_day=1000), asyncio.Event()
+
+    async def withhold_status(*_):
+        is_stored.set()
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(web.StreamResponse, "prepare", withhold_status)
+        pending_stream = asyncio.create_task(client.open_stream(second, max_tokens=1000))
+        await is_stored.wait()
+        await second.kill()
+        pending_stream.cancel()
+    await asyncio.sleep(2)
+    await client.open_stream(first, max_tokens=1)

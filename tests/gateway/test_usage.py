@@ -241,3 +241,15 @@ async def test_ledger_deletes_old_days_repeatedly(start_gateway, store):
         await store.commit({f"{prefix}key": b"{}" for prefix in prefixes})
         await wait_for_result(lambda: store.get_prefix(prefixes[-1]), {})
         assert await store.get_prefix(prefixes[92])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grants were never stored")
+async def test_tokens_sent_without_the_store_count_after_a_restart(start_gateway, client):
+    first, token_count = await start_gateway(), 3 * GRANT_TOKEN_COUNT
+    stream = await client.open_stream(first, max_tokens=token_count)
+    first.store.is_down, first.backend.token_limit = True, token_count
+    await read_events(stream)
+    await first.stop()
+    second = await start_gateway()
+    await asyncio.sleep(2)
+    assert await client.read_usage(second) == (1, 3, token_count)

@@ -1,5 +1,7 @@
 """Migrated requests on a gateway with scripted tokens, in cases that the fixtures lack."""
 
+import asyncio
+
 import msgspec
 import pytest
 
@@ -8,6 +10,7 @@ from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import admin_key, admin_session, api_key, session, start_gateway, store
 from tests.gateway.events import join_text, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, get_expected_token
+from tests.gateway.key_client import set_token_limit
 from tests.models.tokenizer_files import create_document, write_tokenizer
 from tests.upgrade.old_requests import write_policy, write_request
 
@@ -100,3 +103,21 @@ async def test_cancellation_stops_a_response_from_before_an_upgrade(
     body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
     assert body["status"] == "cancelled"
     assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancellation awaits no token")
+@pytest.mark.parametrize("version", [3, 4])
+async def test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade(
+    upgrade_gateway, session, version
+):
+    """The client has 30 tokens. 0.4.0 stored only their count after a full disk; 0.3.0 nothing."""
+    values = create_checkpoint(9)
+    if version == 4:
+        sent = {"first_token_index": 30, "token_ids": [], "pipeline_id": None}
+        values["sent/"] = {"format_version": 1} | sent
+    fields = {"format_version": version, "api": "response", "values": values}
+    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 40}, **fields)
+    gateway.backend.token_limit = 0
+    asyncio.get_running_loop().call_later(1, set_token_limit, 40, gateway)
+    body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
+    assert body["output"][0]["content"][0]["text"][:30] == get_expected_text(SEED, 30)

@@ -60,7 +60,7 @@ def require_store_path(data_directory: Path) -> Path:
 async def open_pool_store(data_directory: Path) -> AsyncIterator[SqliteStore]:
     """Raise `LayerpoolError` if the store is missing, empty or corrupt."""
     path = require_store_path(data_directory)
-    async with SqliteStore(path) as store:
+    async with SqliteStore(path, has_reserve=True) as store:
         await store.check_integrity()
         if await store.get(POLICY_KEY) is None:
             raise LayerpoolError(f"{path} has lost its key {POLICY_KEY}; {RESTORE_REMEDY}")

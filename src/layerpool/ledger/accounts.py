@@ -17,7 +17,7 @@ from layerpool.ledger.layout import (
     is_active,
 )
 from layerpool.ledger.requests import Request
-from layerpool.protocol.ledger import STARTED_PHASES, Failure, NewChoice, RequestPhase, Usage
+from layerpool.protocol.ledger import STARTED_PHASES, Failure, RequestPhase, Usage
 from layerpool.store.interface import Page
 
 MAX_RESERVATION_STEP_TOKEN_COUNT = 1024
@@ -121,11 +121,9 @@ class Accounts:
         return writes
 
     def check_admission(
-        self, key_id: str, choices: list[NewChoice], queue_limit: int | None
+        self, key_id: str, choice_count: int, prompt_count: int, queue_limit: int | None
     ) -> Failure | None:
-        """Return why `choices` cannot be admitted. No `choices` stand for the smallest request."""
-        choice_count = max(len(choices), 1)
-        prompt_count = sum(choice.prompt_usage.prompt_token_count for choice in choices)
+        """Return why a request with `prompt_count` tokens cannot be admitted."""
         if self.count_free_tokens(key_id) < prompt_count + choice_count:
             return self.explain_token_shortage(key_id, prompt_count, choice_count)
         account, limit = self.by_key[key_id], self.get_limits(key_id).max_concurrent_requests

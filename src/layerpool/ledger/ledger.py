@@ -87,7 +87,8 @@ class RequestLedger:
     def disconnect_gateway(self, gateway_id: str) -> None:
         self._gateways[gateway_id] = _Gateway(False, self.clock.uptime_s)
         for request in self.requests.values():
-            request.serials.pop(gateway_id, None)
+            if request.serials.pop(gateway_id, None) is not None:
+                self.accounts.index_request(request)
             request.watcher_ids.discard(gateway_id)
         self._schedule_assignment()
 
@@ -103,7 +104,11 @@ class RequestLedger:
         choices = [x for x in admit.choices if not self.find_request(x.request_id, admit.key_id)]
         if admit.choices and not choices:
             return None
-        return self.accounts.check_admission(admit.key_id, choices, admit.queue_limit)
+        choice_count = len(choices) or admit.checked_choice_count
+        prompt_count = sum(choice.prompt_usage.prompt_token_count for choice in choices)
+        return self.accounts.check_admission(
+            admit.key_id, choice_count, prompt_count, admit.queue_limit
+        )
 
     def admit_request(self, gateway_id: str, admit: Admit, record_parts: list[Page]) -> None:
         """`check_admission` must have passed. `record_parts` are each choice's unlogged ones."""

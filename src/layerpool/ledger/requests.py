@@ -50,7 +50,9 @@ class Request:
 
     @property
     def is_queued(self) -> bool:
-        return self.state.phase in STARTED_PHASES and self.state.token_count == 0
+        """The leaders drop an interactive request whose gateways have all disconnected."""
+        is_submitted = self.state.is_background or bool(self.serials)
+        return is_submitted and self.state.phase in STARTED_PHASES and self.state.token_count == 0
 
     @property
     def accepts_tokens(self) -> bool:

@@ -162,7 +162,7 @@ class NewChoice(Record, frozen=True):
 
 
 class Admit(Record, frozen=True, tag=True):
-    """Without `choices`, only checks whether the key could send a request now."""
+    """Without `choices`, only checks whether the key could send `checked_choice_count` now."""
 
     key_id: str
     choices: list[NewChoice]
@@ -170,6 +170,7 @@ class Admit(Record, frozen=True, tag=True):
     queue_limit: int | None = None
     is_background: bool = False
     is_id_sent: bool = False
+    checked_choice_count: int = 1
 
 
 class Access(Record, frozen=True, tag=True):

@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 
 from layerpool.errors import LayerpoolError
 from layerpool.store.capacity import MEASUREMENT_INTERVAL_S, StoreCapacity
+from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX, DiskReserve
 from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.revision_file import REVISION_FILE_SUFFIX, RevisionFile
 from layerpool.store.validation import (
@@ -93,8 +94,9 @@ class SqliteStore:
     The file is locked for the lifetime of the object. Leases end when it is opened again.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, has_reserve: bool = False) -> None:
         self._path = path
+        self._reserve = DiskReserve(_add_suffix(path, RESERVE_FILE_SUFFIX)) if has_reserve else None
         self._connection = _open_database(path)
         self._revision_file = RevisionFile(path)
         self._file_status = path.stat()
@@ -211,6 +213,8 @@ class SqliteStore:
         return await self._submit_operation(apply_commit, is_write=True)
 
     def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+        if self._reserve and self._reserve.is_released:
+            raise StoreUnavailableError(self._describe_full_disk())
         self._capacity.reserve_space(size_bytes, max_fraction)
 
     async def grant_lease(self, ttl_s: int) -> int:
@@ -241,6 +245,8 @@ class SqliteStore:
         self._executor.shutdown()
 
     def _close_files(self) -> None:
+        if self._reserve:
+            self._reserve.release_space()
         self._connection.close()
         with contextlib.suppress(OSError):
             self._revision_file.close()
@@ -329,14 +335,7 @@ class SqliteStore:
         try:
             if writes or ended_lease_ids:
                 self._check_file_exists()
-                with self._connection:
-                    self._connection.execute("BEGIN IMMEDIATE")
-                    self._connection.executemany(
-                        "DELETE FROM entries WHERE lease_id != 0 AND lease_id = ?",
-                        [(lease_id,) for lease_id in ended_lease_ids],
-                    )
-                    for operation in writes:
-                        operation.result = operation.function()
+                self._commit_writes(writes, ended_lease_ids)
                 if revision := max((operation.result or 0 for operation in writes), default=0):
                     self._revision_file.write_revision(revision)
         except (sqlite3.Error, OSError) as error:
@@ -355,6 +354,27 @@ class SqliteStore:
             self._measure_capacity()
         return is_committed
 
+    def _commit_writes(self, writes: list[_Operation], ended_lease_ids: set[int]) -> None:
+        try:
+            with self._connection:
+                self._connection.execute("BEGIN IMMEDIATE")
+                self._connection.executemany(
+                    "DELETE FROM entries WHERE lease_id != 0 AND lease_id = ?",
+                    [(lease_id,) for lease_id in ended_lease_ids],
+                )
+                for operation in writes:
+                    operation.result = operation.function()
+        except sqlite3.OperationalError as error:
+            is_full = error.sqlite_errorcode == sqlite3.SQLITE_FULL
+            if not (is_full and self._reserve and self._reserve.release_space()):
+                raise
+            logger.error("%s", self._describe_full_disk())
+            self._commit_writes(writes, ended_lease_ids)
+
+    def _describe_full_disk(self) -> str:
+        remedy = _REMEDIES[sqlite3.SQLITE_FULL]
+        return f"store {self._path} takes no new requests: its disk is full; {remedy}"
+
     def _measure_capacity(self) -> None:
         """The quota is the size that the file could reach on its disk."""
         self._next_measurement_s = time.monotonic() + MEASUREMENT_INTERVAL_S
@@ -363,10 +383,12 @@ class SqliteStore:
                 self._connection.execute(f"PRAGMA {name}").fetchone()[0]
                 for name in ("page_size", "page_count", "freelist_count")
             )
+            free_bytes = shutil.disk_usage(self._path.parent).free
             self._capacity.record_measurement(
-                (page_count - free_page_count) * page_bytes,
-                page_count * page_bytes + shutil.disk_usage(self._path.parent).free,
+                (page_count - free_page_count) * page_bytes, page_count * page_bytes + free_bytes
             )
+            if self._reserve:
+                self._reserve.allocate_space(free_bytes)
 
     def _check_file_exists(self) -> None:
         """SQLite would acknowledge writes to a deleted file, which a restart then loses."""
@@ -412,7 +434,7 @@ def copy_database_files(path: Path, target_path: Path) -> None:
 
 def delete_database(path: Path) -> None:
     """Delete the logs first: SQLite would replay them into a later file of that name."""
-    for suffix in (REVISION_FILE_SUFFIX, "-wal", "-shm", "-journal", ""):
+    for suffix in (RESERVE_FILE_SUFFIX, REVISION_FILE_SUFFIX, "-wal", "-shm", "-journal", ""):
         _add_suffix(path, suffix).unlink(missing_ok=True)
 
 

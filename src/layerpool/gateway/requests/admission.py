@@ -58,7 +58,7 @@ class Admissions:
         )
         self._check_choice_count(body.count_choices(), key)
         if key.id in self._refused_key_ids:  # a retry at a limit costs no tokenization
-            await self.check_admission(key)
+            await self.check_admission(key, body.count_choices())
         encoded_records = await self._create_records(admission)
         await self._backend.wait_for_silent_workers()
         self._registry.check_model()
@@ -77,11 +77,12 @@ class Admissions:
             self._context.metrics.record_prompt(choice.prompt_usage.prompt_token_count)
         return generations
 
-    async def check_admission(self, key: ApiKey) -> None:
+    async def check_admission(self, key: ApiKey, choice_count: int = 1) -> None:
         """Raise the 429 or 503 with which any new request of `key` would be refused now."""
         await self._backend.wait_for_silent_workers()
         self._backend.select_pipeline()
-        admit = Admit(key.id, [], queue_limit=self._backend.get_queue_limit())
+        queue_limit = self._backend.get_queue_limit()
+        admit = Admit(key.id, [], queue_limit=queue_limit, checked_choice_count=choice_count)
         if refusal := (await self._backend.ledger.call_ledger(admit)).refusal:
             raise convert_failure(refusal)
 

@@ -35,6 +35,7 @@ from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord, 
 from layerpool.gateway.requests.reports import ReportSender
 from layerpool.gateway.requests.table import GenerationTable
 from layerpool.ledger.client import CALL_TIMEOUT_S
+from layerpool.ledger.layout import get_record_key
 from layerpool.ledger.reading import read_record
 from layerpool.ledger.retention import Retention
 from layerpool.models.interface import Model
@@ -265,6 +266,8 @@ class GenerationRegistry:
                     state = await self._call_ledger(access)
                 elif self._ledger.is_connected:
                     state = await self._call_ledger(access, OPTIONAL_READ_TIMEOUT_S)
+            if state is None and known.record.api == "response":
+                await self._check_deletion(request_id, key.id)
             if state is None and known.has_ended:  # a later report restarts its retention time
                 known.set_status(known.status)
             state = state or known.state
@@ -277,6 +280,14 @@ class GenerationRegistry:
         record = await self.read_record(request_id, state)
         self.check_record(record)
         return record, state
+
+    async def _check_deletion(self, request_id: str, key_id: str) -> None:
+        """Raise the 404 of a deleted request, if the store answers although the ledger does not."""
+        with contextlib.suppress(StoreUnavailableError, TimeoutError):
+            async with asyncio.timeout(OPTIONAL_READ_TIMEOUT_S):
+                if await self.context.store.get(get_record_key(request_id, 0)) is None:
+                    self._forget_request(request_id, key_id)
+                    raise RequestNotFoundError(request_id)
 
     async def read_record(self, request_id: str, state: RequestState) -> RequestRecord:
         """A store error also fails the reads in the queue, so none waits for two timeouts."""
