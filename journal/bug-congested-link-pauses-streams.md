@@ -8,3 +8,6 @@ of release 0.4.0, and seed 12 (10.9 s) with the request ledger. The cause of tha
 
 The 16 seeds still have to pass on links without standing queues, for which they were written. The two failing seeds run with
 queues, as expected failures. Once a full link sheds its pushes, delete `LOSSLESS_HARDWARE` and the expected failures.
+
+**Seed 5 also fails without standing queues**, with a pause of 3.35 s; the other 15 pass. The test used to take its slowdown from the end of the warm-up,
+and now lifts the limits for 10 s itself. Whether that, the max-min shares or the new first plan exposes the pause was not traced.

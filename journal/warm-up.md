@@ -59,3 +59,41 @@ Start-up took 50 s, calibration and standby placement 28 s, and prefill 64 s (21
 - A burst that fits a 64 KB offload packet would let a scaled microbatch cross a link in no time. The burst
   is 2 ms of the rate instead, with smaller offload packets. A 62.5 Mbit/s link carries 7.47 MB/s of TCP
   payload, 95.7% of its rate.
+
+## The first plan at the true link rates
+
+The design above calibrated over unlimited links, and enabled rebalancing the moment that it limited them. `slow-ports.toml` therefore started with
+20 layers of the decode route on 100 Mb/s ports. Now the links are limited from the start, and lifted only while the plan is fixed:
+
+- Calibration waits until each worker has measured its link. Disks are filled before it, and the preloader follows every assignment, because a download now takes minutes.
+- Standbys fill at true cost over unlimited links. At 2% of the cost the caches grew faster than their copies.
+- Rebalancing resumes once no worker reports more than 1.5 times its true rate. That takes up to 67 s. A first limit of 60 s was too short.
+- Time 0 waits until no standby is pending, for at most 120 s.
+
+| `slow-ports.toml` before its event: work ratio, longest pause | Old warm-up | New warm-up |
+| --- | --- | --- |
+| Real processes | 55%, 7.3 s | 102%, 0.5 s |
+| Simulated without congestion | 9%, 50 s | 96%, 0.4 s |
+
+Rejected without a run: never lifting the limits, since the prefill of `two-switches.toml` would need over 10 minutes of its uplinks (calculated); and suspending the probes
+during the prefill, which needs a switch in the worker and leaves the copies paced at the true rate.
+
+### Why the pool did not recover from estimates of unlimited links
+
+In the simulated run, the two slow desktops reported 503 and 507 MB/s until the end, for a true 0.78. A trace of `measure_link` in a pool of five showed the chain:
+
+1. A worker reports the **best of its last three samples**, and a sample expires only when a newer one replaces it.
+2. A probe first **repeats the best sample's download**: 2 MB, or 2.7 s of an idle slow port at this scale, and several times that on a full one.
+3. **A probe that fails leaves no sample.** The fuller the link, the less likely its estimate is to fall.
+4. The probes failed after 7 s, at the connection's silence timeout. **That step was a fault of the simulator**, which delivered a frame only as a whole.
+   A real receiver counts each byte as activity. The simulator now does too.
+5. The planner caps an unmeasured or overestimated link at the median, so the slow desktops looked ordinary. Stalls excluded them, and each return gave them layers again.
+
+So "never" was the simulator's. The real pool with the old warm-up made 82 and 85 tokens/s in the first two half minutes at true rates, and 409 in the third.
+Steps 1 to 3 remain in the product, and cost that minute. For the planner and the probes:
+
+- Neither a probe's failure, nor its elapsed time, nor a backlog of activations lowers an estimate. Any of them bounds the rate within a second.
+- The first plan precedes the first probe, which needs the peers of an assignment. `slow-ports.toml` still starts with its slow ports on the decode route, and leaves them after 37 s of an idle pool.
+- A probe measures the slower of two ports. With 8 slow ports of 20, fast desktops reported 0.4 to 1.6 MB/s for 10 s or more, whenever three probes in a row met slow peers or full links.
+- With correct estimates, `many-slow-ports.toml` kept four slow ports on the decode route. The cause was not traced.
+- A probe does not see an uplink: in `two-switches.toml` nearly every estimate stayed at the port's rate.
