@@ -265,6 +265,7 @@ class AccessService:
         if not hmac.compare_digest(request.secret, expected_secret):
             raise LayerpoolError(f"the join token is not a {role} token of this pool")
         identity = create_identity(request.name, role, request.token_id)
+        is_quorum_needed = False
         try:
             async with asyncio.timeout(2 * PROBE_TIMEOUT_S):
                 policy = await self._policies.refresh_policy(self._store)
@@ -273,7 +274,8 @@ class AccessService:
             if role == "worker" or self._policies.current is None:
                 raise StoreUnavailableError("the store is unavailable") from error
             policy = self._policies.current
-        if role == "worker" or len({*policy.coordinators, *self._list_etcd_peer_names()}) < 2:
+            is_quorum_needed = len({*policy.coordinators, *self._list_etcd_peer_names()}) > 1
+        if self._guard.is_refusing or not is_quorum_needed:
             await self._guard.require_current_store()  # an old copy may lack a revocation
         record = policy.find_token(request.token_id)
         if record is None or record.is_revoked:
@@ -294,6 +296,7 @@ class AccessService:
         return self._authority.issue_node_certificate(peer, request.public_key_pem)
 
     async def _update_policy(self, modify: Callable[[PoolPolicy], None]) -> PoolPolicy:
+        self._guard.check_not_outdated()  # the current store would lack the change
         policy = await self._policies.update_policy(self._store, modify)
         await self._guard.record_access_change()
         return policy

@@ -135,6 +135,10 @@ class StoreGuard:
         if self.state is not StoreState.CURRENT:
             raise StoreUnavailableError(self.state.value)
 
+    def check_not_outdated(self) -> None:
+        if self.state is StoreState.OUTDATED:
+            raise LayerpoolError(self.state.value)
+
     async def wait_until_newly_outdated(self) -> None:
         await self._wait_until(lambda: self.state is not StoreState.OUTDATED, None)
         await self._wait_until(lambda: self.state is StoreState.OUTDATED, None)
@@ -174,8 +178,7 @@ class StoreGuard:
                 logger.warning("an operator has made this store replace all other copies")
             self._is_confirmed = True
             await self._synchronize_state()
-        if self.state is StoreState.OUTDATED:
-            raise LayerpoolError(self.state.value)
+        self.check_not_outdated()
         await self._wait_until(lambda: self.state is StoreState.CURRENT, CONFIRMATION_TIMEOUT_S)
         await self.require_current_store()
 
