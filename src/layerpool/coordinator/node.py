@@ -149,6 +149,7 @@ async def open_node(
             data_directory,
             store_kind,
             lambda: load_workers(store),
+            lambda: _has_peers(policies.current, peer_list if member else None),
         )
         node = CoordinatorNode(
             state,
@@ -207,6 +208,17 @@ async def open_node(
             tasks.append(maintenance.maintain_forever())
         async with run_in_background(*tasks):
             yield node
+
+
+def _has_peers(policy: PoolPolicy | None, peer_list: PeerList | None) -> bool:
+    """On managed etcd, a peer vouches for the store only if each recovery compares its log."""
+    names = policy.coordinators.keys() if policy else set()
+    if peer_list is None:
+        return len(names) > 1
+    return any(
+        peer.identity.name in names and peer.identity.certificate_id not in peer_list.file.lost_ids
+        for peer in peer_list.get_peers()
+    )
 
 
 async def _clean_up_store(store: SqliteStore | EtcdStore, data_directory: Path) -> None:

@@ -87,10 +87,12 @@ class StoreGuard:
         data_directory: Path,
         store_kind: StoreKind,
         load_workers: Callable[[], Awaitable[dict[str, PeerIdentity]]],
+        has_peers: Callable[[], bool],
     ) -> None:
         self.state = self._logged_state = StoreState.UNREAD
         self.witnesses: set[Witness] = set()
         self._load_workers = load_workers
+        self._has_peers = has_peers
         self._key = authority.token_key
         self._store = store
         self._policies = policies
@@ -121,9 +123,7 @@ class StoreGuard:
 
     @property
     def needs_confirmation(self) -> bool:
-        policy = self._policies.current
-        has_peers = policy is not None and len(policy.coordinators) > 1
-        return not (self._is_confirmed or has_peers or self.state is StoreState.OUTDATED)
+        return not (self._is_confirmed or self._has_peers() or self.state is StoreState.OUTDATED)
 
     async def require_current_store(self) -> None:
         """Raise `StoreUnavailableError` unless the store may answer."""
@@ -273,8 +273,8 @@ class StoreGuard:
         if any(reporters.values()) or enrolled_names & reporters.keys():
             time_s = time.monotonic() + CONFIRMATION_DELAY_S
             self._confirmation_time_s = min(self._confirmation_time_s, time_s)
-        has_peers = len(policy.coordinators) > 1
-        self._is_confirmed = has_peers or not names or time.monotonic() >= self._confirmation_time_s
+        is_witnessed = time.monotonic() >= self._confirmation_time_s
+        self._is_confirmed = self._has_peers() or not names or is_witnessed
         return self._is_confirmed
 
     def _is_raise_due(self, history: StoreHistory) -> bool:
