@@ -338,8 +338,9 @@ class Coordinator:
             for leader in self._leaders.values():
                 leader.controller.set_missing_layers(missing_layers)
             self._monitor.log_outage(None if self.is_ready() else self._describe_pool({})[1])
-            with contextlib.suppress(StoreUnavailableError):
-                await self._directory.synchronize_records(self._workers, self._pipeline_ids)
+            if self._workers.is_store_current:  # a recorded worker can confirm the store
+                with contextlib.suppress(StoreUnavailableError):
+                    await self._directory.synchronize_records(self._workers, self._pipeline_ids)
             await asyncio.sleep(MONITOR_INTERVAL_S)
 
     async def set_rebalancing(self, is_enabled: bool) -> None:

@@ -268,9 +268,8 @@ class StoreGuard:
         policy = await self._policies.refresh_policy(self._store)
         workers = await self._load_workers()
         names = {name for name, identity in workers.items() if not policy.is_revoked(identity)}
-        # Without a generation, only its enrollment shows that a worker belongs to this store.
-        enrolled_names = {name for name in names if workers[name].certificate_id}
-        if any(reporters.values()) or enrolled_names & reporters.keys():
+        # Without a generation, only its record shows that a worker belongs to this store.
+        if any(reporters.values()) or names & reporters.keys():
             time_s = time.monotonic() + CONFIRMATION_DELAY_S
             self._confirmation_time_s = min(self._confirmation_time_s, time_s)
         is_witnessed = time.monotonic() >= self._confirmation_time_s

@@ -99,6 +99,10 @@ class WorkerRegistry:
         """Whether the store is available, but unconfirmed or outdated."""
         return self._witnesses is not None and self._witnesses.guard.is_refusing
 
+    @property
+    def is_store_current(self) -> bool:
+        return self._witnesses is None or self._witnesses.guard.is_current
+
     def count_responsive_sessions(self) -> int:
         now_s = get_time_s()
         return sum(now_s < session.deadline_s for session in self.sessions.values())
