@@ -85,7 +85,7 @@ def test_coordinator_that_missed_a_model_change_gives_no_final_error(tmp_path):
         pool.send_request(path, key, index=1, expected_status=503)
         (tmp_path / "policy-blocked").unlink()
         error = pool.send_request(path, key, index=1, expected_status=503)["error"]
-        assert error["code"] == "pool_unavailable"
+        assert error["code"] in ("pool_unavailable", "store_unavailable")  # as its ledger stops
 
         check_served_model(pool, access, second, 1)
         with pool.open_request(path, key, index=1) as response:

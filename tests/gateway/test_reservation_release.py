@@ -280,12 +280,29 @@ async def test_stream_keeps_its_reservation_if_any_of_its_connections_is_interru
     await wait_until(lambda: third.backend.streams)
     await client.close_stream(*((third, resume) if is_resume_closed else (second, stream)))
     await assert_tokens_are_reserved(client, first)
+    await asyncio.sleep(1)  # for a heartbeat
     await first.ledger_host.disconnect_gateway(second if is_resume_closed else third)
     await client.wait_for_usage(first, 1, PROMPT_TOKEN_COUNT, GRANT_TOKEN_COUNT)
     await assert_tokens_are_reserved(client, first)
     await client.release_stream(first, stream)
     assert await client.use_free_tokens(first) == MAX_TOKENS - GRANT_TOKEN_COUNT
     resume.close()
+
+
+async def test_closed_resume_ends_the_reservation_of_a_failed_gateway(
+    gateways, client, monkeypatch
+):
+    monkeypatch.setattr("layerpool.ledger.ledger.GATEWAY_TIMEOUT_S", 2.0)
+    first, second = gateways
+    stream = await client.open_stream(second)
+    await first.ledger_host.disconnect_gateway(second)
+    await asyncio.sleep(0.3)
+    first.backend.token_limit = 0
+    resume = await client.resume_stream(first, stream)
+    await wait_until(lambda: first.backend.streams)
+    await client.close_stream(first, resume)
+    await client.wait_for_usage(first, 1, PROMPT_TOKEN_COUNT, GRANT_TOKEN_COUNT)
+    assert await client.use_free_tokens(first) == MAX_TOKENS - GRANT_TOKEN_COUNT
 
 
 async def test_gateway_without_the_ledger_refuses_a_resume_without_tokens(gateways, client):

@@ -48,6 +48,7 @@ class _Gateway:
     is_connected: bool
     changed_s: float | None  # of its connection; None once its grants were checked
     reaches_leaders: bool = True
+    heartbeat_s: float = -math.inf
 
 
 class RequestLedger:
@@ -85,14 +86,16 @@ class RequestLedger:
         self._schedule_assignment()
 
     def disconnect_gateway(self, gateway_id: str) -> None:
-        self._gateways[gateway_id] = _Gateway(False, self.clock.uptime_s)
+        gateway = self._gateways[gateway_id]
+        gateway.is_connected, gateway.changed_s = False, self.clock.uptime_s
         for request in self.requests.values():
             if request.serials.pop(gateway_id, None) is not None:
                 self.accounts.index_request(request)
             request.watcher_ids.discard(gateway_id)
         self._schedule_assignment()
 
-    def set_leader_contact(self, gateway_id: str, reaches_leaders: bool) -> None:
+    def record_heartbeat(self, gateway_id: str, reaches_leaders: bool) -> None:
+        self._gateways[gateway_id].heartbeat_s = self.clock.uptime_s
         if self._gateways[gateway_id].reaches_leaders != reaches_leaders:
             self._gateways[gateway_id].reaches_leaders = reaches_leaders
             self._schedule_assignment()
@@ -287,6 +290,8 @@ class RequestLedger:
         elif report.status == "running":
             self._add_grant(gateway_id, request)
         else:
+            if report.status == "closed":
+                request.closed_s = self.clock.uptime_s
             request.remove_grant(gateway_id, is_lost=False)
             self._stop_unread_request(request, is_interrupted=report.status == "interrupted")
 
@@ -299,6 +304,7 @@ class RequestLedger:
         grants = state.grants | {gateway_id: lost_grants.pop(gateway_id, 0)}
         if gateway_id not in state.lost_grants:
             request.update_state(is_id_sent=True)
+            request.closed_s = -math.inf
             if state.cached_token_count is None and (state.grants or state.lost_grants):
                 request.update_state(cached_token_count=0)  # the other gateway may have sent 0
         reserved_count = max(state.reserved_count, state.charged_usage.completion_token_count)
@@ -378,6 +384,8 @@ class RequestLedger:
             for request in list(self.requests.values()):
                 is_lost = gateway_id in request.state.grants and gateway_id not in request.serials
                 if is_lost and not request.state.is_background:
+                    if gateway.heartbeat_s < request.closed_s and len(request.state.grants) == 1:
+                        request.update_state(is_id_sent=False)  # its client resumed, and then left
                     request.remove_grant(gateway_id, is_lost=True)
                     self._stop_unread_request(request, is_interrupted=True)
                     self._save_request(request)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -42,6 +43,7 @@ class Request:
     stored_state: RequestState | None = None
     pending_save_count: int = 0
     used_s: float = 0.0  # of its last load or save
+    closed_s: float = -math.inf  # when a client closed it, if none has resumed it since
     refusal: Failure | None = None
     choice_count: int = 1  # of its last report
     # The gateways that get its updates, with the serial of each one's last report.

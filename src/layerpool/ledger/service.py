@@ -230,7 +230,7 @@ class LedgerService:
         if not self._is_open(session):
             return
         if isinstance(message, Reports):
-            self.ledger.set_leader_contact(session.gateway_id, message.reaches_leaders)
+            self.ledger.record_heartbeat(session.gateway_id, message.reaches_leaders)
             for report in message.reports:
                 if report.status == "abandoned" and report.request_id in session.admissions:
                     session.admissions[report.request_id].cancel()
