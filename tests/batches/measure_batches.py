@@ -45,13 +45,21 @@ async def run_closed_loop(pool, lines, concurrency):
         await asyncio.gather(*(send_requests() for _ in range(concurrency)))
 
 
-@pytest.mark.parametrize("token_cost_ms", [0.05, 0.01])
-def test_throughput(start_pool, tmp_path, token_cost_ms):
+THROUGHPUT_CASES = {  # token_cost_ms, cache_bytes_per_token, lines, the closed loop's concurrency
+    "slow_workers": (0.05, 256, 2000, 400),
+    "fast_workers": (0.01, 256, 4000, 400),
+    "small_cache": (0.05, 4096, 1000, 100),
+}
+
+
+@pytest.mark.parametrize("case", THROUGHPUT_CASES)
+def test_throughput(start_pool, tmp_path, case):
     """The time of a batch includes its upload and its download."""
+    token_cost_ms, cache_bytes_per_token, line_count, concurrency = THROUGHPUT_CASES[case]
     config = SyntheticConfig(
         layer_count=4,
         layer_weight_bytes=250_000,
-        cache_bytes_per_token=256,
+        cache_bytes_per_token=cache_bytes_per_token,
         activation_bytes=256,
         batch_cost_ms=2,
         token_cost_ms=token_cost_ms,
@@ -59,14 +67,14 @@ def test_throughput(start_pool, tmp_path, token_cost_ms):
     )
     create_model(tmp_path / "model", config)
     pool = start_pool([WorkerSpec(f"desk-{i}", 4 * 10**8) for i in range(2)], tmp_path / "model")
-    sdk, line_count = create_sdk(pool), 2000 if token_cost_ms > 0.01 else 4000
-    asyncio.run(run_closed_loop(pool, create_random_lines(500, seed=99), 400))
+    sdk = create_sdk(pool)
+    asyncio.run(run_closed_loop(pool, create_random_lines(500, seed=99), concurrency))
     for seed in range(3):
         # Equal lengths with other prompts, so that the second run reuses no prefix.
         lines = create_random_lines(line_count, seed)
         other_lines = create_random_lines(line_count, seed, first_token_id=301)
         start_s = time.monotonic()
-        asyncio.run(run_closed_loop(pool, other_lines, 400))
+        asyncio.run(run_closed_loop(pool, other_lines, concurrency))
         loop_s, start_s = time.monotonic() - start_s, time.monotonic()
         batch = wait_for_end(sdk, submit_lines(sdk, lines))
         output = sdk.files.content(batch.output_file_id).content
