@@ -184,9 +184,12 @@ class StoreGuard:
 
     # Workers.
 
-    def record_report(self, name: str, signed_generation: bytes) -> Generation | None:
+    def record_report(
+        self, name: str, signed_generation: bytes, can_confirm: bool
+    ) -> Generation | None:
         generation = verify_generation(signed_generation, self._key)
-        self._reporters[name] = generation is not None
+        if can_confirm:
+            self._reporters[name] = generation is not None
         if generation and not (self._history and self._history.has_generation(generation)):
             self._unverified_generations.add(generation)
         if not self.is_current:

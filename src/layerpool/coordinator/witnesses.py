@@ -38,15 +38,17 @@ class WitnessSession:
         self._last_update: GenerationUpdate | None = None
 
     async def request_report(self) -> None:
-        self._connection.send(WitnessRequest(self._guard.needs_confirmation))
-        report, _ = await self._connection.receive_expected(WitnessReport)
-        await self.verify_report(report)
+        """A renewal waits for a frozen coordinator, so the worker can object before it."""
+        for needs_renewal in (False, True) if self._guard.needs_confirmation else (False,):
+            self._connection.send(WitnessRequest(needs_renewal))
+            report, _ = await self._connection.receive_expected(WitnessReport)
+            await self.verify_report(report, can_confirm=needs_renewal)
 
-    async def verify_report(self, report: WitnessReport) -> None:
+    async def verify_report(self, report: WitnessReport, can_confirm: bool = True) -> None:
         """If the store is unavailable, the worker stays, and the guard withholds the lease."""
         if self._peer_lists.merge_signed_peer_list(report.signed_peer_list):
             raise PeerRefusedError("this coordinator's disk is old; it waits for the others")
-        self._record_generation(report)
+        self._record_generation(report, can_confirm)
         await self._guard.wait_until_verified(self.generation)
         self._check_store()
 
@@ -76,10 +78,10 @@ class WitnessSession:
                 self._last_update = update
                 self._connection.send(update)
 
-    def _record_generation(self, report: WitnessReport) -> None:
+    def _record_generation(self, report: WitnessReport, can_confirm: bool = True) -> None:
         self._signed_generation = report.signed_generation
         name = self._connection.peer.name
-        self.generation = self._guard.record_report(name, report.signed_generation)
+        self.generation = self._guard.record_report(name, report.signed_generation, can_confirm)
 
     def _check_store(self) -> None:
         if self._guard.state is StoreState.OUTDATED:
