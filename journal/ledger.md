@@ -98,4 +98,12 @@ Two streams of 20,000 tokens with 20 log probabilities, on three coordinators wi
 | 0.4.0 | 1,467 to 1,569 MB | 225 s |
 | The ledger | 15 MB | 70 s |
 
+`tests.gateway.measure_throughput 5000 10000` on three cores of an otherwise idle virtual machine, alternated, three runs each.
+A timeout of 70 s ended five of the six runs after their last figure.
+
+| | Admission of 5,000 | Steady state | Gateway cores | Delay at p99 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 3.7 to 8.2 s | 7,522 to 9,891 tokens/s | 1.06 to 1.09 | 1.0 to 6.3 s |
+| The ledger (1c2608d) | 9.1 to 14.7 s | 10,000 tokens/s | 0.74 to 0.90 | 34 to 60 ms |
+
 `gateway/keys` and `gateway/requests` went from 5,170 lines to about 2,100; `ledger/` and its messages add about 2,200.

@@ -3,13 +3,12 @@
 import itertools
 import time
 
-from layerpool.ledger.ledger import GATEWAY_TIMEOUT_S
 from tests.coordinator.command_pool import CommandPool, read_events
 from tests.coordinator.test_model_change import BODY, check_served_model, create_model
 from tests.coordinator.test_model_fence import start_first_nodes
 
 SENT_TOKEN_COUNT = 50
-USAGE_TIMEOUT_S = GATEWAY_TIMEOUT_S + 2  # after which a lost grant is charged
+USAGE_TIMEOUT_S = 5
 
 
 def test_sent_tokens_count_after_a_crash_and_a_model_change(tmp_path):

@@ -216,6 +216,9 @@ class RequestLedger:
         failure = Failure("model_changed", "the pool's model has changed; send the request again")
         for request in list(self.requests.values()):
             if not request.state.is_background:
+                for gateway_id in request.state.grants:
+                    request.remove_grant(gateway_id, is_lost=True)
+                self._stop_unread_request(request, is_interrupted=False)
                 self.release_request(request)
             elif request.state.phase in STARTED_PHASES:
                 request.update_state(failure=failure)
