@@ -82,7 +82,7 @@ The first version passed F4 to F6, R1, R15 and U4 on real processes. Random hist
 | A refund to yesterday freed a reservation today | 1,106 of 900 tokens | The refund waits for the reservation's end. |
 | A refusal was immediate while the last commit had failed | 503s for 0.2 s after the store's return | It waits for the next attempt. |
 | A gateway served a cached response while no ledger ran | A deleted response answered during a failover | A response waits for the ledger. |
-| A closed resume kept the reservation of an earlier, lost gateway | A key blocked until the expiry | A close ends it if the lost gateway's last heartbeat was earlier. Letting the newest connection decide cost a stream its reservation when a second reader left. |
+| A closed resume kept the reservation of an earlier, lost gateway | A key blocked until the expiry | A close ends it if the lost gateway had disconnected or missed its heartbeats by then. Letting the newest connection decide cost a stream its reservation when a second reader left. |
 | A client left a gateway that was frozen for 3 s | The close counted as the client's, and the resume was cut short | A close right after a freeze is an interruption. |
 | Each waiting call polled four times a second | A quarter of the event loop in a burst of 3,000 admissions | One timer. |
 

@@ -43,7 +43,7 @@ def fill_disk(directory):
 
 def take_store_reserve(directory):
     """Act as a program that takes the reserve's space as soon as the store releases it."""
-    (directory / f"store.sqlite{RESERVE_FILE_SUFFIX}").rename(directory / "other-filler")
+    (directory / "other-filler").hardlink_to(directory / f"store.sqlite{RESERVE_FILE_SUFFIX}")
 
 
 def check_log(pool, name, *expected_texts):
@@ -163,8 +163,8 @@ def test_full_or_read_only_disk_is_named(pool, mount_disk, tiny_model_path):
     directory = mount_disk("c0", 30)
     pool.start_coordinator(0, tiny_model_path)
     pool.wait_for_log("c0", "Serving at")
-    fill_disk(directory)
     take_store_reserve(directory)
+    fill_disk(directory)
     admin_key = pool.read_access()["admin_key"]
     pool.send_request("/admin/keys", admin_key, {"name": "user"}, expected_status=503)
     check_log(pool, "c0", "disk is full; free space", "cannot use data directory")

@@ -37,8 +37,8 @@ def test_cancellation_after_a_kill_keeps_the_tokens_sent_on_a_full_disk(
     ):
         deltas = (event["delta"] for event in read_events(stream) if "token_index" in event)
         texts = list(itertools.islice(deltas, 20))
-        fill_disk(directory)
         take_store_reserve(directory)
+        fill_disk(directory)
         indexes = (event.get("token_index", 0) for event in read_events(interactive_stream))
         while "cannot save requests" not in pool.read_log("c0"):
             next(indexes)
@@ -73,6 +73,7 @@ def test_tokens_sent_on_a_full_disk_count_after_a_kill(pool, mount_disk, is_back
         fill_disk(directory)
         assert sum("token_index" in event for event in read_events(stream)) == token_count
     assert "its disk is full" in pool.read_log("c0")
+    pool.send_request("/v1/responses", access["api_key"], {"input": "a"}, expected_status=503)
     pool.kill_nodes("c0")
     (directory / "filler").unlink()
     pool.start_coordinator(0, model_path)

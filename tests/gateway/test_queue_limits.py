@@ -109,11 +109,15 @@ async def test_failed_save_releases_its_share_of_the_limits(gateways, clients):
     assert (await send_burst(gateways, [client]))[client, 200] == KEY_LIMIT
 
 
-async def test_slots_of_a_lost_gateway_refuse_no_request(gateways, clients):
+@pytest.mark.parametrize("has_timed_out", [False, True])
+async def test_slots_of_a_lost_gateway_refuse_no_request(gateways, clients, has_timed_out, request):
     (first, second, _), client = gateways, clients[0]
     for _ in range(KEY_LIMIT):
         await client.open_stream(second, max_tokens=1)
     await second.kill()
+    if has_timed_out:
+        request.getfixturevalue("short_gateway_timeout")
+        await client.wait_for_usage(first, KEY_LIMIT, 3 * KEY_LIMIT, KEY_LIMIT)  # its lost grants
     assert (await send_burst([first], [client]))[client, 200] == KEY_LIMIT
 
 

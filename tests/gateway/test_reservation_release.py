@@ -280,7 +280,6 @@ async def test_stream_keeps_its_reservation_if_any_of_its_connections_is_interru
     await wait_until(lambda: third.backend.streams)
     await client.close_stream(*((third, resume) if is_resume_closed else (second, stream)))
     await assert_tokens_are_reserved(client, first)
-    await asyncio.sleep(1)  # for a heartbeat
     await first.ledger_host.disconnect_gateway(second if is_resume_closed else third)
     await client.wait_for_usage(first, 1, PROMPT_TOKEN_COUNT, GRANT_TOKEN_COUNT)
     await assert_tokens_are_reserved(client, first)

@@ -67,7 +67,8 @@ def test_a_full_link_pauses_no_stream(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [pytest.param(x, marks=[KNOWN_PAUSE] if x == 5 else []) for x in range(1, 17)]
+    "seed",
+    [pytest.param(x, marks=[KNOWN_PAUSE(strict=True)] if x == 5 else []) for x in range(1, 17)],
 )
 def test_a_link_that_slows_down_under_pushes_pauses_no_stream(seed):
     """The links are limited 30 s before the measurement starts.

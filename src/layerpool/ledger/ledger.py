@@ -39,6 +39,7 @@ from layerpool.store.interface import Page
 GATEWAY_TIMEOUT_S = 8.0
 """After a change of its connection, a gateway loses each grant that it does not report by then."""
 REASSIGNMENT_DELAY_S = 1.0  # in which the gateways connect to a new ledger
+HEARTBEAT_TIMEOUT_S = 1.5
 MAINTENANCE_INTERVAL_S = 0.5
 MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
 
@@ -48,7 +49,7 @@ class _Gateway:
     is_connected: bool
     changed_s: float | None  # of its connection; None once its grants were checked
     reaches_leaders: bool = True
-    heartbeat_s: float = -math.inf
+    failure_s: float = -math.inf  # when it disconnected, or when its next heartbeat is overdue
 
 
 class RequestLedger:
@@ -83,11 +84,13 @@ class RequestLedger:
 
     def connect_gateway(self, gateway_id: str) -> None:
         self._gateways[gateway_id] = _Gateway(True, self.clock.uptime_s)
+        self.record_heartbeat(gateway_id, reaches_leaders=True)
         self._schedule_assignment()
 
     def disconnect_gateway(self, gateway_id: str) -> None:
         gateway = self._gateways[gateway_id]
         gateway.is_connected, gateway.changed_s = False, self.clock.uptime_s
+        gateway.failure_s = min(gateway.failure_s, self.clock.uptime_s)
         for request in self.requests.values():
             if request.serials.pop(gateway_id, None) is not None:
                 self.accounts.index_request(request)
@@ -95,7 +98,7 @@ class RequestLedger:
         self._schedule_assignment()
 
     def record_heartbeat(self, gateway_id: str, reaches_leaders: bool) -> None:
-        self._gateways[gateway_id].heartbeat_s = self.clock.uptime_s
+        self._gateways[gateway_id].failure_s = self.clock.uptime_s + HEARTBEAT_TIMEOUT_S
         if self._gateways[gateway_id].reaches_leaders != reaches_leaders:
             self._gateways[gateway_id].reaches_leaders = reaches_leaders
             self._schedule_assignment()
@@ -387,7 +390,7 @@ class RequestLedger:
             for request in list(self.requests.values()):
                 is_lost = gateway_id in request.state.grants and gateway_id not in request.serials
                 if is_lost and not request.state.is_background:
-                    if gateway.heartbeat_s < request.closed_s and len(request.state.grants) == 1:
+                    if gateway.failure_s < request.closed_s and len(request.state.grants) == 1:
                         request.update_state(is_id_sent=False)  # its client resumed, and then left
                     request.remove_grant(gateway_id, is_lost=True)
                     self._stop_unread_request(request, is_interrupted=True)

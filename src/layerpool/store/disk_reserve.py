@@ -8,6 +8,7 @@ from pathlib import Path
 
 RESERVE_FILE_SUFFIX = "-reserve"
 RESERVE_BYTES = 6 * 2**20  # exceeds the 4 MB after which SQLite reuses its WAL
+BLOCK_BYTES = 2**17  # of random data, since a file system could compress zeros
 
 
 class DiskReserve:
@@ -22,8 +23,9 @@ class DiskReserve:
         if not self._path.exists():
             if free_bytes < 2 * RESERVE_BYTES:
                 return
-            with contextlib.suppress(OSError):
-                self._path.write_bytes(os.urandom(RESERVE_BYTES))  # zeros could be compressed
+            with contextlib.suppress(OSError), self._path.open("wb") as file:
+                file.write(os.urandom(BLOCK_BYTES) * (RESERVE_BYTES // BLOCK_BYTES))
+                os.fsync(file)
         self.is_released = False
 
     def release_space(self) -> bool:

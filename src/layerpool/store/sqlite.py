@@ -100,6 +100,8 @@ class SqliteStore:
         self._connection = _open_database(path)
         self._revision_file = RevisionFile(path)
         self._file_status = path.stat()
+        if self._reserve:  # now, so that it delays no operation
+            self._reserve.allocate_space(shutil.disk_usage(path.parent).free)
         self._next_error_log_s = 0.0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
         self._pending: list[_Operation] = []
