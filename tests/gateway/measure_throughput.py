@@ -52,7 +52,7 @@ async def read_streams(url, keys, connection_count, token_count):
 
     async with contextlib.AsyncExitStack() as stack:
         clients = [
-            await stack.enter_async_context(AsyncClient(url, key, silence_timeout_s=10))
+            await stack.enter_async_context(AsyncClient(url, key, silence_timeout_s=60))
             for key in keys
         ]
         await asyncio.gather(*map(read_stream, range(connection_count)))
