@@ -16,7 +16,10 @@ async def start_command(user, *arguments):
     urls = "--url", "http://127.0.0.1:1", "--url", user.gateway.url
     command = sys.executable, "-m", "layerpool", "batch", *arguments, *urls, "--key", user.secret
     return await asyncio.create_subprocess_exec(
-        *command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        *command,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),  # ignored in a shell's job
     )
 
 

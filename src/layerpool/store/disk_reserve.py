@@ -24,6 +24,7 @@ class DiskReserve:
             if free_bytes < 2 * RESERVE_BYTES:
                 return
             with contextlib.suppress(OSError), self._path.open("wb") as file:
+                self._path.chmod(0o600)
                 file.write(os.urandom(BLOCK_BYTES) * (RESERVE_BYTES // BLOCK_BYTES))
                 os.fsync(file)
         self.is_released = False
