@@ -32,7 +32,10 @@ class AssignmentSender:
             filter(term.placement.planner.is_degraded, (*addresses, member.name))
         )
         link_rate = term.views.get_link_rate(member)
-        pacing = (degraded_nodes, is_stopped, link_rate)
+        views = term.views.nodes
+        switches = {name: view.switch for name, view in views.items() if view.switch}
+        uplink_rate = views[member.name].uplink_bytes_per_s if member.name in views else 0.0
+        pacing = (degraded_nodes, is_stopped, link_rate, switches, uplink_rate)
         incarnations = frozenset(other.incarnation for other in connected.values())
         settlement = term.epochs.settlement
         is_catching_up = settlement is not None and settlement.step is SettlementStep.CATCHING_UP
@@ -57,5 +60,7 @@ class AssignmentSender:
             is_stopped,
             link_rate,
             incarnations,
+            switches=switches,
+            uplink_bytes_per_s=uplink_rate,
         )
         term.port.send_to_worker(member.name, assignment)

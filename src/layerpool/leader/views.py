@@ -133,4 +133,5 @@ class ViewTable:
             is_stop_imminent=report.is_stop_imminent,
             round_trip_s=report.round_trip_s,
             failure_domain=report.failure_domain,
+            switch=report.switch,
         )

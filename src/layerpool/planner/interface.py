@@ -51,6 +51,8 @@ class NodeView:
     is_paused: bool = False  # paused by the desktop's user, so it stops computing soon
     is_stop_imminent: bool = False  # its pause leaves no time to wait for running streams
     is_drained: bool = False  # by an administrator; it is also `is_leaving`
+    switch: str = ""  # shared by the nodes behind one uplink; empty: at the network's core
+    uplink_bytes_per_s: float = 0.0  # of `switch`, each way; 0: as fast as a typical port
 
 
 @dataclass(frozen=True, kw_only=True)

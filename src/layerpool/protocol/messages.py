@@ -178,6 +178,8 @@ class Assignment(Message, frozen=True):
     is_stopped: bool = False  # no tokens flow, so transfers may fill the links
     link_bytes_per_s: float = 0.0
     member_incarnations: frozenset[int] = frozenset()  # who may follow this worker's cache
+    switches: dict[str, str] = {}  # by member; one without an entry is at the network's core
+    uplink_bytes_per_s: float = 0.0  # of this worker's switch; 0: as fast as a typical port
 
 
 class LiveSequences(Message, frozen=True):
@@ -344,6 +346,7 @@ class WorkerReport(Message, frozen=True):
     memory_fault_count: int = 0  # recent times that loaded weights have changed
     needs_fence: bool = False  # since its last fence, a memory fault has cost it an owned layer
     sleep_s: float = 0.0  # the rest of the compute thread's sleep for `cpu_fraction`
+    switch: str = ""  # as in its `Registration`
 
     @property
     def has_hung_job(self) -> bool:

@@ -91,7 +91,7 @@ class WorkerRuntime:
         self._limits = WorkerLimits(0, 0)
         self._stop_s = math.inf  # when the present pause times out
         self._stop_imminent_s = math.inf  # when half of that timeout has elapsed
-        self._failure_domain = settings.failure_domain
+        self._failure_domain, self._switch = settings.failure_domain, settings.switch
         self._populator = PagePopulator(
             host, cache, self._follower.request_lengths, self._memory.has_memory_for_cache
         )
@@ -175,6 +175,7 @@ class WorkerRuntime:
             compute_duration_s=get_time_s() - self._progress_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
             failure_domain=self._failure_domain,
+            switch=self._switch,
             error=self.loader.error,
             round_trip_s=self._endpoint.link.round_trip_s,
             disk_bytes_per_s=self.files.read_bytes_per_s,
