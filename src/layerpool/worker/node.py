@@ -131,9 +131,11 @@ class WorkerNode:
     def freed_sequence_count(self) -> int:
         return self._next_sequence_id - len(self._live_sequence_ids)
 
+    def list_microbatches(self) -> list[Microbatch]:
+        return [entry[0] for entry in self._queue.values()] + [job.microbatch for job in self.jobs]
+
     def get_progress(self, route: Route) -> RouteProgress:
-        microbatches = [entry[0] for entry in self._queue.values()]
-        microbatches += [job.microbatch for job in self.jobs]
+        microbatches = self.list_microbatches()
         oldest_id = min((m.microbatch_id for m in microbatches if m.route is route), default=None)
         forwarded_ids = dict(self._forwarded_ids[route])
         return RouteProgress(oldest_id, forwarded_ids, oldest_id in self._blocked_ids)

@@ -33,6 +33,7 @@ from layerpool.worker.links import ActivationLink
 from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.probes.link import LinkMonitor
+from layerpool.worker.time_use import TimeUse
 from layerpool.worker.weights.disk import WeightDisk
 from layerpool.worker.weights.files import WeightFiles
 from layerpool.worker.weights.loader import WeightLoader
@@ -99,7 +100,7 @@ class WorkerRuntime:
         self._link_monitor = LinkMonitor(endpoint)
         self._job_start_s = -BUSY_DURATION_S
         self._progress_s = 0.0  # when a job last ended, or the idle compute thread got one
-        self._busy_s = 0.0
+        self._time_use = TimeUse(self.node)
         self._activation_bytes = 0
         self._received_counts: dict[Connection, int] = {}  # of microbatches; oldest first
         self._resident_bytes = 0
@@ -158,7 +159,7 @@ class WorkerRuntime:
             transfers=self.loader.get_transfers() + self._follower.get_transfers(),
             statistics={
                 **self._backend.get_statistics(),
-                "busy_s": self._busy_s,
+                **self._time_use.counters_s,
                 "process_cpu_s": get_process_time_s(),
                 "peak_memory_bytes": self._peak_resident_bytes,
                 "activation_bytes_sent": self._activation_bytes,
@@ -301,7 +302,7 @@ class WorkerRuntime:
         return self._links[node]
 
     def _finish_job(self, job: Job) -> None:
-        self._busy_s += sum(job.layer_durations_s)
+        self._time_use.record_job(job)
         self._progress_s = get_time_s()
         self.node.finish_job(job)
 
@@ -324,6 +325,7 @@ class WorkerRuntime:
             self._populator.populate_ranges(self._memory.prepare_pages())
             self._populator.populate_new_blocks()
             self._link_monitor.record_traffic()
+            self._time_use.sample_waits()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)
             self._memory.limit_runtime_memory(get_time_s(), self._resident_bytes)
