@@ -11,7 +11,7 @@ from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.leader.views import ViewTable
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.interface import Routes
+from layerpool.planner.interface import Routes, StartedMove
 from layerpool.protocol.epochs import get_owned_layers
 from layerpool.protocol.routes import Route
 from layerpool.protocol.status import MoveCounts
@@ -95,6 +95,13 @@ class MoveTable:
     def list_moves(self) -> list[Move]:
         """Return those that have not ended. Each destination's are in its order of transfers."""
         return [move for moves in self._moves.values() for move in moves.values()]
+
+    def list_started_moves(self) -> list[StartedMove]:
+        return [
+            StartedMove(move.destination.name, move.layer, move.content is Content.CACHE)
+            for move in self.list_moves()
+            if move.is_counted
+        ]
 
     def update_moves(self, members: Collection[Member], target: Routes) -> None:
         """`members` are all connected ones. One that the planner does not see keeps its moves."""

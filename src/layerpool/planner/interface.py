@@ -83,6 +83,14 @@ class CacheDemand:
         return self.used_token_count + self.imminent_growth_token_count
 
 
+class StartedMove(NamedTuple):
+    """A copy for a future owner, of which bytes have crossed the link of `node`."""
+
+    node: str
+    layer: int
+    is_cache: bool  # for the decode route; otherwise the weights, for either route
+
+
 @dataclass(frozen=True)
 class PipelineView:
     nodes: dict[str, NodeView]
@@ -95,6 +103,7 @@ class PipelineView:
     computed_token_count: int = 0  # cumulative, prompts included
     generated_token_count: int = 0  # cumulative
     missing_layers: frozenset[int] = frozenset()  # that no coordinator or origin can supply
+    started_moves: tuple[StartedMove, ...] = ()  # until their cutover, or the loss of their memory
 
     @property
     def has_weight_source(self) -> bool:
