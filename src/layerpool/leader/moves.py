@@ -96,13 +96,6 @@ class MoveTable:
         """Return those that have not ended. Each destination's are in its order of transfers."""
         return [move for moves in self._moves.values() for move in moves.values()]
 
-    def list_started_moves(self) -> list[StartedMove]:
-        return [
-            StartedMove(move.destination.name, move.layer, move.content is Content.CACHE)
-            for move in self.list_moves()
-            if move.is_counted
-        ]
-
     def update_moves(self, members: Collection[Member], target: Routes) -> None:
         """`members` are all connected ones. One that the planner does not see keeps its moves."""
         nodes = self._views.nodes
@@ -118,6 +111,11 @@ class MoveTable:
             if member.holdings is not None and member.name in nodes:
                 layers = {c: self._get_layers(member, c, required[c]) for c in Content}
                 self._update_member(member, layers)
+        self._views.started_moves = [
+            StartedMove(move.destination.name, move.layer, move.content is Content.CACHE)
+            for move in self.list_moves()
+            if move.is_counted
+        ]
 
     def _get_layers(
         self, member: Member, content: Content, required: dict[str, frozenset[int]]

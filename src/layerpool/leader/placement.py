@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
@@ -10,7 +10,7 @@ from layerpool.leader.slowdowns import SlowdownMonitor
 from layerpool.leader.views import ViewTable
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.cut_links import Link
-from layerpool.planner.interface import Decision, PipelineView, Routes, StartedMove
+from layerpool.planner.interface import Decision, PipelineView, Routes
 from layerpool.planner.memory import can_serve_during_drains
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.protocol.messages import MemberStatus
@@ -37,11 +37,7 @@ class PlannerAdapter:
         self._views = views
 
     def decide_placement(
-        self,
-        now_s: float,
-        healthy: dict[str, Member],
-        needs_recovery: bool,
-        started_moves: Iterable[StartedMove],
+        self, now_s: float, healthy: dict[str, Member], needs_recovery: bool
     ) -> Decision:
         """Update the views, and ask the planner. The caller carries the decision out."""
         scheduler, epochs = self._scheduler, self._epochs
@@ -62,7 +58,7 @@ class PlannerAdapter:
             computed_token_count=scheduler.committed_token_count,
             generated_token_count=scheduler.generated_token_count,
             missing_layers=self._views.missing_layers,
-            started_moves=tuple(move for move in started_moves if move.node in healthy),
+            started_moves=tuple(move for move in self._views.started_moves if move.node in healthy),
         )
         return self.planner.compute_decision(now_s, view)
 

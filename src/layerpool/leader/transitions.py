@@ -170,8 +170,7 @@ class PlanTransitions:
     def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
         """Return False if the decision is void, because excluded nodes have been admitted."""
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
-        started_moves = term.reconciler.moves.list_started_moves()
-        decision = term.placement.decide_placement(now_s, healthy, is_recovering, started_moves)
+        decision = term.placement.decide_placement(now_s, healthy, is_recovering)
         term.capacity.set_admission_limit(decision.admission_limit)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):

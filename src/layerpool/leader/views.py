@@ -7,7 +7,7 @@ from collections.abc import Callable, Collection
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
-from layerpool.planner.interface import NodeView
+from layerpool.planner.interface import NodeView, StartedMove
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.plans import get_owners
 from layerpool.scheduler.scheduler import Scheduler
@@ -32,6 +32,7 @@ class ViewTable:
         self.nodes: dict[str, NodeView] = {}
         self.leaving_nodes: Collection[str] = ()
         self.missing_layers: frozenset[int] = frozenset()  # no coordinator or origin has them
+        self.started_moves: list[StartedMove] = []  # written by `MoveTable`
         self.get_drained_names = get_drained_names
         self._layer_count = layer_count
         self._scheduler = scheduler
