@@ -171,11 +171,8 @@ class StoreGuard:
 
     async def confirm_store(self, request: ConfirmStore, peer: object) -> None:
         async with self._lock:
-            history, revision = await read_history(self._store)
             if request.is_replacement:
-                if not await self._write_history(history.start_era(time.time()), revision):
-                    raise StoreUnavailableError("another coordinator has changed the generation")
-                logger.warning("an operator has made this store replace all other copies")
+                await self._start_era()
             self._is_confirmed = True
             await self._synchronize_state()
         self.check_not_outdated()
@@ -232,7 +229,20 @@ class StoreGuard:
                 self._has_work, START_POLL_INTERVAL_S if is_starting else POLL_INTERVAL_S
             )
 
+    async def _start_era(self) -> None:
+        while True:
+            history, revision = await read_history(self._store)
+            if await self._write_history(history.start_era(time.time()), revision):
+                logger.warning("an operator has made this store replace all other copies")
+                return
+
     async def _synchronize_state(self) -> None:
+        """Return once `state` reflects a read of the store that began after this call."""
+        while not await self._try_synchronization():
+            pass
+
+    async def _try_synchronization(self) -> bool:
+        """Return False if a peer's write or a worker's report has overtaken the read."""
         # A peer may have raised the generation, so only a read that follows a report can refute it.
         generations, change_count = set(self._unverified_generations), self._change_count
         reporters = dict(self._reporters)
@@ -246,23 +256,24 @@ class StoreGuard:
             if highest != history.missing_generation:  # for its peers, and for its next start
                 history = msgspec.structs.replace(history, missing_generation=highest)
                 if not await self._write_history(history, revision):
-                    return
+                    return False
             state = StoreState.OUTDATED
         elif await self._check_confirmation(reporters):
             if self._is_raise_due(history):
                 history = history.raise_generation(self._timeline_id)
                 if not await self._write_history(history, revision):
-                    return
+                    return False
                 self._raised_change_count = change_count
             state = StoreState.CURRENT
         else:
             state = StoreState.UNCONFIRMED
         self._unverified_generations -= generations
         if state is not self.state and state is StoreState.CURRENT and self._unverified_generations:
-            return  # a report has arrived during the read
+            return False
         self._set_state(state, history)
         if self._file and state is StoreState.CURRENT and history.generation != own_generation:
             self._file.save_content(sign_generation(history.generation, self._key))
+        return True
 
     async def _check_confirmation(self, reporters: dict[str, bool]) -> bool:
         """The history contains the generations of `reporters`."""
@@ -289,10 +300,7 @@ class StoreGuard:
 
     async def _write_history(self, history: StoreHistory, revision: int) -> bool:
         puts = {HISTORY_KEY: msgspec.json.encode(history)}
-        if await self._store.commit(puts, (), {HISTORY_KEY: revision}) is None:
-            self._has_work.set()
-            return False
-        return True
+        return await self._store.commit(puts, (), {HISTORY_KEY: revision}) is not None
 
     def _set_state(self, state: StoreState, history: StoreHistory) -> None:
         is_starting = state is StoreState.UNCONFIRMED and time.monotonic() < self._start_deadline_s
