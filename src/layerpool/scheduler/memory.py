@@ -19,6 +19,8 @@ MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
 EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
 """Of the capacity, for the entries that are computed before the workers learn of an eviction."""
+GROWTH_INTERVAL_PER_SEQUENCE_S, MAX_GROWTH_INTERVAL_S = 0.005, 1.0
+"""A prediction sorts all sequences several times, and one of many sequences changes it little."""
 
 
 class _Growth(NamedTuple):
@@ -42,6 +44,9 @@ class CacheManager:
         self._used_count = 0
         self._desired_count = 0.0
         self._blocked_since_s = math.inf  # since when some sequence has waited for memory
+        self._growth = _Growth(0, 0, 0)
+        self._growth_s = -math.inf  # the time of that prediction
+        self._growth_limits: tuple[float, int] | None = None  # its inputs from `capacity`
 
     def list_admissible_sequences(self) -> list[Sequence]:
         return self._admission.get_candidates(self._get_limited_capacity())
@@ -69,7 +74,7 @@ class CacheManager:
         self._table.queues.waiting.promote_overdue_sequence(now_s)
         self._preempt_excess(now_s)
         self._promote_blocked_sequences(now_s)
-        growth = self._count_growth(token_gap_s)
+        growth = self._update_growth(now_s, token_gap_s)
         if self.capacity.timing:
             self._displace_sequences(now_s)
         fitting = self._admission.find_fitting_sequences(self._get_limited_capacity())
@@ -125,10 +130,18 @@ class CacheManager:
         self._table.readmit_sequence(now_s, sequence)
         self._used_count += prefixes.pinned_token_count
 
-    def _count_growth(self, token_gap_s: float) -> _Growth:
+    def _update_growth(self, now_s: float, token_gap_s: float) -> _Growth:
+        limits = (self.capacity.first_limited_sequence_id, self.capacity.max_token_count)
+        interval_s = GROWTH_INTERVAL_PER_SEQUENCE_S * len(self._table.admitted)
+        is_stale = now_s - self._growth_s >= min(interval_s, MAX_GROWTH_INTERVAL_S)
+        if is_stale or limits != self._growth_limits or not any(self._growth):
+            self._growth = self._count_growth(token_gap_s, limits)
+            self._growth_s, self._growth_limits = now_s, limits
+        return self._growth
+
+    def _count_growth(self, token_gap_s: float, limits: tuple[float, int]) -> _Growth:
         predictor = self._table.growth
         min_count = self._admission.reserved_token_count - self._used_count
-        limits = (self.capacity.first_limited_sequence_id, self.capacity.max_token_count)
         protected_count = predictor.count_protected_growth(*limits, uses_max_tokens=True)
         expected_count = min(protected_count, predictor.count_expected_growth(token_gap_s))
         # The expected peak is the larger one only if no plan has room for all `max_tokens`.

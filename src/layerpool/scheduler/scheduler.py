@@ -32,7 +32,7 @@ from layerpool.scheduler.table import SequenceTable
 from layerpool.scheduler.validation import validate_table
 
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
-REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0002
+REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0005
 MAX_REFRESH_INTERVAL_S = 0.6
 
 
