@@ -57,17 +57,19 @@ class PoolAccess:
     urls: list[str]
     key: str
 
-    def send_request(self, method: str, path: str, body: object = None) -> Any:
+    def send_request(
+        self, method: str, path: str, body: object = None, timeout_s: float = READ_TIMEOUT_S
+    ) -> Any:
         """Return the JSON answer of the first coordinator that is available."""
-        return asyncio.run(self._send_request(method, path, body))
+        return asyncio.run(self._send_request(method, path, body, timeout_s))
 
-    async def _send_request(self, method: str, path: str, body: object) -> Any:
+    async def _send_request(self, method: str, path: str, body: object, timeout_s: float) -> Any:
         import aiohttp
 
         from layerpool.client import KeyedRequester, read_error_message
 
         errors = []
-        timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
+        timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=timeout_s)
         requester = KeyedRequester(self.key)
         async with aiohttp.ClientSession(timeout=timeout) as session:
             for url in self.urls:

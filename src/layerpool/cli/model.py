@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
+from layerpool.cli.access import AdminKeyOption, ClusterOption, JsonOption, UrlOption, find_pool
 from layerpool.errors import LayerpoolError
 
 if TYPE_CHECKING:
@@ -38,6 +39,15 @@ QuantizeOption = Annotated[
         "--quantize",
         case_sensitive=False,
         help="Round the weights to 8 or 4 bits: smaller and faster, but less accurate.",
+    ),
+]
+# BF16 is off by default because of its logit error; see journal/exact-kernels.md.
+InputTypeOption = Annotated[
+    InputType,
+    typer.Option(
+        case_sensitive=False,
+        help="Precision of matrix multiplication inputs. BF16 is less accurate, "
+        "and faster on processors with AVX-512 BF16.",
     ),
 ]
 
@@ -105,15 +115,37 @@ def create_synthetic_model(
     _print_summary(create_model(directory, config.divide_byte_sizes(scale), name, weights))
 
 
+def _declare_load_option(description: str) -> Any:
+    return typer.Option(min=1, max=10**7, help=description, rich_help_panel="Load to estimate for")
+
+
 def inspect_model(
     source: Annotated[str, typer.Argument(help=f"{SOURCE_HELP} Or a model directory.")],
     quantization: QuantizeOption = None,
+    input_type: InputTypeOption = InputType.F32,
+    streams: Annotated[int | None, _declare_load_option("Requests at once. Default 16.")] = None,
+    prompt_tokens: Annotated[int | None, _declare_load_option("Per request. Default 500.")] = None,
+    output_tokens: Annotated[int | None, _declare_load_option("Per request. Default 500.")] = None,
+    as_json: JsonOption = False,
+    urls: UrlOption = None,
+    key: AdminKeyOption = None,
+    cluster: ClusterOption = None,
 ) -> None:
-    """Show the disk and the memory that a model needs, without downloading its weights."""
-    from layerpool.models.llama.inspection import describe_model
+    """Show what a model needs, whether it fits the running pool, and how fast it would be there.
 
-    for label, text in describe_model(source, quantization.value if quantization else None).items():
-        typer.echo(f"{label + ':':30}{text}")
+    Downloads no weights. Each worker times a layer of the model's shape between its other work.
+    """
+    from layerpool.cli.inspection import print_inspection
+    from layerpool.models.llama.inspection import inspect_source
+
+    load_options = (streams, prompt_tokens, output_tokens)
+    print_inspection(
+        inspect_source(source, quantization.value if quantization else None, input_type.value),
+        lambda: find_pool(urls, key, cluster),
+        load_options,
+        is_estimate_required=any(load_options),
+        as_json=as_json,
+    )
 
 
 def import_model(
@@ -124,15 +156,7 @@ def import_model(
         str | None,
         typer.Option(help="Take the tokenizer and the chat template from this name or directory."),
     ] = None,
-    # BF16 is off by default because of its logit error; see journal/exact-kernels.md.
-    input_type: Annotated[
-        InputType,
-        typer.Option(
-            case_sensitive=False,
-            help="Precision of matrix multiplication inputs. BF16 is less accurate, "
-            "and faster on processors with AVX-512 BF16.",
-        ),
-    ] = InputType.F32,
+    input_type: InputTypeOption = InputType.F32,
 ) -> None:
     """Convert a Llama, Mistral, Qwen2 or Qwen3 checkpoint to a model directory."""
     from layerpool.models.llama import import_checkpoint

@@ -24,6 +24,7 @@ from layerpool.coordinator.layer_files import LayerFileMonitor
 from layerpool.coordinator.leadership import Gateway, PipelineLeader
 from layerpool.coordinator.lease import Lease, LeaseCondition
 from layerpool.coordinator.ledger_host import LedgerHost
+from layerpool.coordinator.model_probes import ModelProbes
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
 from layerpool.coordinator.peers import PeerLinks
@@ -46,7 +47,8 @@ from layerpool.leader.pipeline import WorkerMessage
 from layerpool.ledger.layout import DAY_S
 from layerpool.ledger.retention import Retention
 from layerpool.ledger.service import LedgerService, open_ledger
-from layerpool.models.interface import Model
+from layerpool.models.interface import Model, ModelManifest
+from layerpool.protocol.capacity import PoolCapacity
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     CoordinatorReport,
@@ -55,6 +57,7 @@ from layerpool.protocol.messages import (
     LocateWeights,
     MemberStatus,
     Message,
+    ModelProbeResult,
     PeerTestResult,
     Release,
     RequestFailure,
@@ -138,6 +141,7 @@ class Coordinator:
             lambda: self._lease.is_valid(self._lease.lease_id),
             witnesses,
         )
+        self._model_probes = ModelProbes(settings.pool, self._workers)
         self._silence = SilenceFilter(
             model.manifest, settings.pool.failure_timeout_s, self._workers, lambda: self._state
         )
@@ -293,6 +297,9 @@ class Coordinator:
         )
         return add_risks(self._model.manifest, status)
 
+    async def probe_model(self, manifest: ModelManifest) -> PoolCapacity:
+        return await self._model_probes.probe_model(manifest, self._describe_pool({})[0])
+
     async def set_drained(self, node: str, is_drained: bool) -> None:
         self._validate_node_name(node)
         await self._set_flag(DRAINED_PREFIX + node, is_drained)
@@ -374,6 +381,8 @@ class Coordinator:
             if message.layer not in self._layer_files.missing_layers:
                 sources.fallbacks.insert(0, (self._settings.name, self._address))
             session.connection.send(sources)
+        elif isinstance(message, ModelProbeResult):
+            self._model_probes.handle_result(session, message)
         elif leader and isinstance(message, WorkerReport):
             incarnation, address = session.connection.peer_incarnation, session.registration.address
             leader.controller.handle_report(now_s, session.name, incarnation, address, message)
@@ -388,6 +397,7 @@ class Coordinator:
 
     def _handle_disconnect(self, session: WorkerSession) -> None:
         self._directory.record_session(session)
+        self._model_probes.handle_disconnect(session)
         if leader := self._get_leader(session.name):
             leader.controller.handle_disconnect(get_time_s(), session.name)
 

@@ -20,6 +20,7 @@ from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.keys.usage import add_key_usage, list_daily_usage, synchronize_ledger
 from layerpool.gateway.metrics import Metrics
 from layerpool.ledger.reading import RETAINED_DAY_COUNT
+from layerpool.models.interface import ModelManifest
 from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
 from layerpool.security.tokens import parse_join_token
@@ -73,6 +74,7 @@ class AdminApi:
             web.delete("/admin/nodes/{name}", self._remove_node),
             web.get("/admin/join", self._get_join_command),
             web.post("/admin/rebalancing", self._set_rebalancing),
+            web.post("/admin/probe", self._probe_model),
             web.post("/admin/keys", self._create_key),
             web.get("/admin/keys", self._list_keys),
             web.patch("/admin/keys/{id}", self._update_key),
@@ -138,6 +140,10 @@ class AdminApi:
         body = await read_struct(request, _RebalancingBody)
         await self._backend.set_rebalancing(body.enabled)
         return create_json_response(body)
+
+    async def _probe_model(self, request: web.Request) -> web.Response:
+        manifest = await read_struct(request, ModelManifest)
+        return create_json_response(await self._backend.probe_model(manifest))
 
     async def _create_key(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _KeyBody)

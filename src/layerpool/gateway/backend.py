@@ -7,7 +7,8 @@ from typing import Protocol
 
 from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.service import LedgerService
-from layerpool.models.interface import TokenLogprobs
+from layerpool.models.interface import ModelManifest, TokenLogprobs
+from layerpool.protocol.capacity import PoolCapacity
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
@@ -101,6 +102,9 @@ class PoolBackend(Protocol):
         """Return whether a leader is out of reach here, and another coordinator may reach it."""
 
     async def get_status(self) -> PoolStatus: ...
+
+    async def probe_model(self, manifest: ModelManifest) -> PoolCapacity:
+        """Have each usable worker time a layer of `manifest`. Needs no weights."""
 
     async def set_drained(self, node: str, is_drained: bool) -> None:
         """Raise `UnknownNodeError` for a node that is not in the status."""

@@ -206,6 +206,15 @@ class LogitLayer(Layer, Protocol):
         """Return `[row, vocabulary]`."""
 
 
+@dataclass(frozen=True)
+class ProbeLayers:
+    """Layers without a model's weights that cost as much as its own, if they run in turn."""
+
+    layers: Sequence[Layer]
+    output_layer: Layer | None = None  # supports `sample`; None if that has no cost of its own
+    sampling_factor: float = 1.0  # the model's sampling time over that of `output_layer`
+
+
 class Backend(Protocol):
     def list_row_ranges(self, layer_index: int) -> list[RowRange]:
         """Return the parts of a layer's blob that the kernels read, in ascending order."""

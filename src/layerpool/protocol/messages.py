@@ -10,6 +10,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from layerpool.models.interface import ModelManifest, SamplingParameters, TokenLogprobs
+from layerpool.protocol.capacity import ModelCosts
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, Plan, Stage
@@ -243,6 +244,13 @@ class ProbeRequest(Message, frozen=True):
     pass
 
 
+class ModelProbeRequest(Message, frozen=True):
+    """The worker times a layer of `manifest`, and sends a `ModelProbeResult`."""
+
+    probe_id: int
+    manifest: ModelManifest
+
+
 class PeerTestRequest(Message, frozen=True):
     """The worker connects to each of `addresses`, and sends a `PeerTestResult` for each."""
 
@@ -279,6 +287,12 @@ class Registration(Message, frozen=True):
     error: str = ""  # why it cannot run the model; it then exits
     witness_report: WitnessReport | None = None  # which may have changed since the `Welcome`
     switch: str = ""  # the administrator's label; empty: unknown
+
+
+class ModelProbeResult(Message, frozen=True):
+    probe_id: int
+    costs: ModelCosts | None
+    error: str = ""  # why `costs` is None
 
 
 class PeerTestResult(Message, frozen=True):

@@ -18,7 +18,7 @@ from layerpool.environment import (
     sleep,
     start_thread,
 )
-from layerpool.models.interface import Backend, ModelManifest
+from layerpool.models.interface import Backend, ModelManifest, YieldCallback
 from layerpool.protocol.measurements import ProbeResult
 from layerpool.worker.jobs import Job, run_job
 from layerpool.worker.probes.speed import SpeedProbe
@@ -31,6 +31,10 @@ MAX_PREEMPTION_DEBT_S = 0.6
 """Bounds a negative credit: short jobs cannot repay their waits, and a wait may span a freeze."""
 MAX_PROBE_STEP_S, PROBE_STEP_INTERVAL_S = 0.2, 3.0
 """After a longer step has delayed a job, the next waits, so that a token gap includes only one."""
+BACKGROUND_SHARE = 0.1
+"""Of the compute thread's time, which a `BackgroundTask` gets although jobs are waiting."""
+
+BackgroundTask = Callable[[YieldCallback], None]
 
 
 class _Stopwatch:
@@ -61,8 +65,8 @@ class Executor:
         self._on_job_finished = on_job_finished
         self._on_error = on_error
         self._loop = asyncio.get_running_loop()
-        self._queue: BlockingQueue[Job | str] = create_queue()
-        self._postponed: deque[Job | str] = deque()  # left `_queue` during a preemptible job
+        self._queue: BlockingQueue[Job | BackgroundTask | str] = create_queue()
+        self._postponed: deque[Job | BackgroundTask | str] = deque()  # taken during another item
         self._preemption_credit_s = MAX_PREEMPTION_S  # jobs preempt another while it is positive
         self._is_preemptible_job_queued = False
         self._probe_resume_s = -math.inf
@@ -76,6 +80,10 @@ class Executor:
 
     def start_probe(self) -> None:
         self._queue.put("probe")
+
+    def start_background_task(self, task: BackgroundTask) -> None:
+        """`task` must call its argument every few milliseconds, and share no state with jobs."""
+        self._queue.put(task)
 
     def stop_thread(self) -> None:
         self._queue.put("stop")
@@ -108,10 +116,37 @@ class Executor:
                 busy_s = self._run_outermost_job(item)
                 del item  # it would keep the weights of released layers resident until the next job
                 self._yield_cpu(busy_s)
+            elif callable(item):
+                self._run_background_task(item)
             elif item == "probe":
                 probe = probe or SpeedProbe(self._backend, self._manifest)
             else:
                 return
+
+    def _run_background_task(self, task: BackgroundTask) -> None:
+        stopwatch, credit_s = _Stopwatch(), 0.0  # jobs go first while it is positive
+        later_items: list[BackgroundTask | str] = []
+
+        def yield_thread() -> None:
+            nonlocal stopwatch, credit_s
+            elapsed_s, busy_s = stopwatch.read_times_s()
+            self._yield_cpu(busy_s)
+            credit_s = min(credit_s + elapsed_s * (1 / BACKGROUND_SHARE - 1), MAX_PREEMPTION_S)
+            while credit_s > 0 and not self._is_idle():
+                item = self._postponed.popleft() if self._postponed else self._queue.get()
+                if not isinstance(item, Job):
+                    later_items.append(item)
+                    continue
+                stopwatch = _Stopwatch()
+                try:
+                    self._yield_cpu(self._run_outermost_job(item))
+                except Exception as error:  # `task` would take it for its own
+                    self._loop.call_soon_threadsafe(self._on_error, error)
+                credit_s = max(credit_s - stopwatch.read_times_s()[0], -MAX_PREEMPTION_S)
+            stopwatch = _Stopwatch()
+
+        task(yield_thread)
+        self._postponed += later_items
 
     def _is_idle(self) -> bool:
         return self._queue.empty() and not self._postponed

@@ -8,10 +8,11 @@ from collections.abc import Awaitable, Callable
 from itertools import pairwise
 
 from layerpool.environment import get_process_time_s, get_time_s
-from layerpool.models.interface import Backend, ByteArray, ModelManifest
+from layerpool.models.interface import Backend, ByteArray, ModelManifest, YieldCallback
 from layerpool.protocol.messages import (
     Message,
     Microbatch,
+    ModelProbeRequest,
     TrafficClass,
     WeightSources,
     WorkerReport,
@@ -33,6 +34,7 @@ from layerpool.worker.links import ActivationLink
 from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.probes.link import LinkMonitor
+from layerpool.worker.probes.model import run_model_probe
 from layerpool.worker.time_use import TimeUse
 from layerpool.worker.weights.disk import WeightDisk
 from layerpool.worker.weights.files import WeightFiles
@@ -195,6 +197,19 @@ class WorkerRuntime:
             needs_fence=node.needs_fence,
             sleep_s=self.executor.remaining_sleep_s,
         )
+
+    def start_model_probe(
+        self, request: ModelProbeRequest, thread_count: int, send: Callable[[Message], object]
+    ) -> None:
+        loop = asyncio.get_running_loop()
+
+        def run_probe(yield_thread: YieldCallback) -> None:
+            free_bytes = self._memory.limit_bytes - self._host.get_resident_bytes()
+            cpu_fraction = self.executor.cpu_fraction
+            result = run_model_probe(request, thread_count, cpu_fraction, free_bytes, yield_thread)
+            loop.call_soon_threadsafe(send, result)
+
+        self.executor.start_background_task(run_probe)
 
     async def receive_activations(self, connection: Connection) -> None:
         self._received_counts[connection] = 0

@@ -20,6 +20,7 @@ from layerpool.protocol.messages import (
     LocateWeights,
     LogRequest,
     Message,
+    ModelProbeRequest,
     NameConflict,
     OriginReport,
     PeerTestRequest,
@@ -370,6 +371,8 @@ class Worker:
             self._get_runtime().node.release_holdings(message.layout_version)
         elif isinstance(message, ProbeRequest):
             self._get_runtime().executor.start_probe()
+        elif isinstance(message, ModelProbeRequest):
+            self._get_runtime().start_model_probe(message, self._thread_count, connection.send)
         elif isinstance(message, PeerTestRequest):
             self._tasks.start_task(run_peer_test(self._endpoint, message, connection.send))
         elif isinstance(message, LogRequest):

@@ -15,7 +15,7 @@ import pytest
 from layerpool.models.files import ModelError, read_manifest
 from layerpool.models.llama import import_checkpoint
 from layerpool.models.llama.conversion import LayerConverter
-from layerpool.models.llama.inspection import describe_model
+from layerpool.models.llama.inspection import inspect_source
 from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
 from tests.models.llama.test_gguf import SETTINGS as GGUF_SETTINGS
 from tests.models.llama.test_gguf import write_gguf
@@ -152,9 +152,9 @@ def source(tmp_path):
 
 
 def test_inspection_predicts_the_import(tmp_path, source):
-    expected = describe_model(source, None)
+    expected = inspect_source(source, None).lines
     manifest = import_checkpoint(source, tmp_path / "model")
-    actual = describe_model(str(tmp_path / "model"), None)
+    actual = inspect_source(str(tmp_path / "model"), None).lines
     assert actual["Weights"] == expected["Weights"] == "0.5 MB in 2 layers"
     full_bytes = manifest.weight_bytes + 512 * 2 * manifest.cache_bytes_per_token
     assert expected["Pool memory, full context"] == f"{full_bytes / 1e6:.1f} MB at 512 tokens"

@@ -3,5 +3,6 @@
 from layerpool.models.llama.backend import create_backend
 from layerpool.models.llama.importer import import_checkpoint
 from layerpool.models.llama.manifest import derive_manifest
+from layerpool.models.llama.probe_layers import create_probe_layers
 
-__all__ = ["create_backend", "derive_manifest", "import_checkpoint"]
+__all__ = ["create_backend", "create_probe_layers", "derive_manifest", "import_checkpoint"]

@@ -97,7 +97,7 @@ class LlamaBackend:
 
     def _run_small_model(self, config: LlamaConfig) -> Iterator[bytes]:
         sections = {
-            section: CheckedRows.trust_rows(_generate_section(section))
+            section: CheckedRows.trust_rows(generate_section(section))
             for section in list_sections(config, 0)
         }
         layer = LlamaLayer(config, self.kernels, sections)
@@ -118,7 +118,7 @@ class LlamaBackend:
         return {}
 
 
-def _generate_section(section: Section) -> ByteArray:
+def generate_section(section: Section) -> ByteArray:
     """Return pseudorandom weights of either sign and of magnitudes around 1 or below."""
     random_bytes = blake3(section.name.encode()).digest(section.data_bytes)
     data = np.frombuffer(random_bytes, np.uint8).reshape(section.stored_shape)

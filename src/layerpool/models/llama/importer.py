@@ -122,7 +122,7 @@ def import_checkpoint(
                 logger.info("downloading %s (%s)", file_name, format_size(size_bytes))
                 checkpoint.repository.fetch_file(file_name)
         layers = _write_layers(checkpoint, config, layers_directory, kernels)
-        manifest = _create_manifest(checkpoint, config, layers, kernels)
+        manifest = create_manifest(checkpoint, config, layers, kernels)
         write_manifest(directory, manifest)
     return manifest
 
@@ -165,7 +165,7 @@ def is_import_current(source: str, directory: Path, compares_settings: bool = Tr
     checkpoint = open_checkpoint(source, directory)
     config = select_config(checkpoint, "F32", None)
     converter = LayerConverter(checkpoint, config, kernels)
-    expected = _create_manifest(checkpoint, config, manifest.layers, kernels)
+    expected = create_manifest(checkpoint, config, manifest.layers, kernels)
     if compares_settings and (
         (expected.digest, expected.max_context_tokens)
         != (manifest.digest, manifest.max_context_tokens)
@@ -211,9 +211,13 @@ def count_model_bytes(config: LlamaConfig) -> int:
     return sum(get_blob_bytes(config, index) for index in range(config.layer_count))
 
 
-def _create_manifest(
-    checkpoint: Checkpoint, config: LlamaConfig, layers: tuple[LayerFile, ...], kernels: Kernels
+def create_manifest(
+    checkpoint: Checkpoint,
+    config: LlamaConfig,
+    layers: tuple[LayerFile, ...],
+    kernels: Kernels | None,
 ) -> ModelManifest:
+    """Without `kernels`, the known answer is empty."""
     return ModelManifest(
         name=checkpoint.name,
         backend="llama",
@@ -224,7 +228,7 @@ def _create_manifest(
         max_context_tokens=checkpoint.max_context_tokens,
         vocabulary_size=config.vocabulary_size,
         end_token_ids=checkpoint.end_token_ids,
-        known_answer=LlamaBackend(config, kernels).compute_known_answer(),
+        known_answer=LlamaBackend(config, kernels).compute_known_answer() if kernels else "",
         config=msgspec.json.decode(msgspec.json.encode(config)),
         revision=checkpoint.repository.revision,
     )

@@ -17,6 +17,7 @@ from layerpool.models.interface import (
     IndexArray,
     Layer,
     ModelManifest,
+    ProbeLayers,
     SamplingParameters,
     YieldCallback,
 )
@@ -140,3 +141,10 @@ def create_backend(manifest: ModelManifest, thread_count: int) -> SyntheticBacke
     return SyntheticBackend(
         parse_config(manifest.config), Path(profile_path) if profile_path else None
     )
+
+
+def create_probe_layers(
+    manifest: ModelManifest, thread_count: int, yield_thread: YieldCallback
+) -> ProbeLayers:
+    """A layer's cost includes sampling."""
+    return ProbeLayers([create_backend(manifest, thread_count).create_probe_layer()])

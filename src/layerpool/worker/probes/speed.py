@@ -52,7 +52,7 @@ class SpeedProbe:
         if not self.has_expired or len(self._cpu_durations_s) < 3:
             return None
         share = (get_thread_time_s() - self._start_cpu_s) / (get_time_s() - self._start_s)
-        durations_s = self._select_durations()
+        durations_s = select_durations(self._cpu_durations_s, self._elapsed_durations_s)
         single_s, wide_s, deep_s = (statistics.median(durations_s[i::3]) for i in range(3))
         token_s = max(wide_s - single_s, 1e-6) / (2 * PROBE_ROW_COUNT - 1)
         context_s = max(deep_s - wide_s, 0.0) / self._layouts[2].attended_token_count
@@ -63,11 +63,12 @@ class SpeedProbe:
         """Run the smallest batch, so that the thread has work while the timed steps are paused."""
         self._layer.forward(self._activations[:1], self._layouts[0], self._cache)
 
-    def _select_durations(self) -> list[float]:
-        """CPU time excludes stalls, but Windows counts it in ticks of 15.6 ms."""
-        pairs = zip(self._cpu_durations_s, self._elapsed_durations_s, strict=True)
-        has_ticks = any(not 0 < cpu_s < elapsed_s + MAX_CLOCK_ERROR_S for cpu_s, elapsed_s in pairs)
-        return self._elapsed_durations_s if has_ticks else self._cpu_durations_s
+
+def select_durations(cpu_durations_s: list[float], elapsed_durations_s: list[float]) -> list[float]:
+    """CPU time excludes stalls, but Windows counts it in ticks of 15.6 ms."""
+    pairs = zip(cpu_durations_s, elapsed_durations_s, strict=True)
+    has_ticks = any(not 0 < cpu_s < elapsed_s + MAX_CLOCK_ERROR_S for cpu_s, elapsed_s in pairs)
+    return elapsed_durations_s if has_ticks else cpu_durations_s
 
 
 def _create_probe_layout(row_count: int, token_count: int, position: int) -> BatchLayout:

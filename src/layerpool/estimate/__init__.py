@@ -1,0 +1,1 @@
+"""Predicts how a pool would serve a model, from its measurements and with its planner."""

@@ -1,0 +1,90 @@
+"""Layers that cost as much as a checkpoint's, and need none of its weights."""
+
+from __future__ import annotations
+
+import math
+
+import msgspec
+import numpy as np
+
+from layerpool.models.checksums import CheckedRows, RowRange
+from layerpool.models.files import ModelError
+from layerpool.models.interface import ModelManifest, ProbeLayers, YieldCallback
+from layerpool.models.llama.backend import generate_section
+from layerpool.models.llama.blobs import Section, list_decoder_sections, list_sections
+from layerpool.models.llama.config import LlamaConfig
+from layerpool.models.llama.kernels import Kernels
+from layerpool.models.llama.layer import LlamaLayer
+from layerpool.models.llama.manifest import parse_config
+
+WEIGHT_BUFFER_BYTES = 40 * 2**20  # above a desktop's last-level cache
+FILL_STEP_BYTES = 2 * 2**20
+MAX_SIZES = {
+    "layer_count": 1024,
+    "vocabulary_size": 2**22,
+    "hidden_size": 2**15,
+    "intermediate_size": 2**17,
+    "query_head_count": 512,
+    "key_head_count": 512,
+    "head_size": 256,
+}
+"""The config comes from a request, and these bound the memory and the time of one forward pass."""
+
+
+class _WeightBuffer:
+    """Zeros that matrices take in turn, so that each is read from memory and not from a cache."""
+
+    def __init__(self, yield_thread: YieldCallback) -> None:
+        self._yield_thread = yield_thread
+        self._data = np.empty(WEIGHT_BUFFER_BYTES, np.uint8)
+        self._offset = -self._data.ctypes.data % 64
+        self._start_offset = self._offset
+        # Untouched pages would all map to one physical page.
+        for offset in range(0, WEIGHT_BUFFER_BYTES, FILL_STEP_BYTES):
+            self._data[offset : offset + FILL_STEP_BYTES] = 0
+            yield_thread()
+
+    def create_rows(self, section: Section) -> CheckedRows:
+        """The router and the norms are pseudorandom, so that rows select different experts."""
+        self._yield_thread()
+        if section.name == "router" or section.name.endswith("_norm"):
+            return CheckedRows.trust_rows(generate_section(section))
+        row_count, row_bytes = section.stored_shape
+        row_count = min(row_count, (WEIGHT_BUFFER_BYTES - self._start_offset) // row_bytes)
+        if self._offset + row_count * row_bytes > WEIGHT_BUFFER_BYTES:
+            self._offset = self._start_offset
+        rows = RowRange(self._offset, row_count, row_bytes).get_rows(self._data)
+        self._offset += rows.nbytes + -rows.nbytes % 64
+        return CheckedRows(rows, np.zeros(row_count, np.uint64))
+
+
+def create_probe_layers(
+    manifest: ModelManifest, thread_count: int, yield_thread: YieldCallback
+) -> ProbeLayers:
+    config = parse_config(manifest)
+    _check_sizes(config)
+    kernels, buffer = Kernels(thread_count), _WeightBuffer(yield_thread)
+
+    def create_layer(config: LlamaConfig, sections: list[Section]) -> LlamaLayer:
+        return LlamaLayer(config, kernels, {s: buffer.create_rows(s) for s in sections})
+
+    sections = list_decoder_sections(config, config.layer_count // 2)
+    layer_count = math.ceil(WEIGHT_BUFFER_BYTES / sum(section.data_bytes for section in sections))
+    layers = [create_layer(config, sections) for _ in range(min(layer_count, config.layer_count))]
+
+    # Sampling never yields the thread, so it is timed on a part of the vocabulary.
+    head_bytes = sum(s.data_bytes for s in _list_output_sections(config) if s.name == "head")
+    part_size = config.vocabulary_size // math.ceil(head_bytes / WEIGHT_BUFFER_BYTES)
+    part_config = msgspec.structs.replace(config, vocabulary_size=part_size)
+    output_layer = create_layer(part_config, _list_output_sections(part_config))
+    return ProbeLayers(layers, output_layer, config.vocabulary_size / part_size)
+
+
+def _list_output_sections(config: LlamaConfig) -> list[Section]:
+    return [s for s in list_sections(config, config.layer_count - 1) if s.name != "embedding"]
+
+
+def _check_sizes(config: LlamaConfig) -> None:
+    for name, max_size in MAX_SIZES.items():
+        if not 0 < (size := getattr(config, name)) <= max_size:
+            raise ModelError(f"{name} is {size}; expected 1 to {max_size}")
