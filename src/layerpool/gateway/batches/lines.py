@@ -18,6 +18,8 @@ MAX_LINE_COUNT = 50_000
 MAX_FILE_BYTES = 200 * 2**20
 MAX_CUSTOM_ID_LENGTH = 512
 
+_ARCHIVE_SIGNATURES = b"PK\x03\x04", b"\xd0\xcf\x11\xe0", b"\x1f\x8b"  # zip and xlsx, xls, gzip
+
 
 class Line(NamedTuple):
     line_index: int  # among the lines that are not blank
@@ -54,6 +56,9 @@ class LineSplitter:
     def split_data(self, data: bytes) -> list[Line]:
         """Empty `data` ends the file. The first call needs 4 bytes, unless the file has fewer."""
         if self._decoder is None:
+            if data.startswith(_ARCHIVE_SIGNATURES):
+                problem = "is a workbook or an archive; save it as text, or extract it"
+                raise ParameterError("file", problem, "invalid_file_format")
             decoder = codecs.getincrementaldecoder(json.detect_encoding(data))("surrogateescape")
             self._decoder = io.IncrementalNewlineDecoder(decoder, translate=True)
         try:
@@ -72,7 +77,9 @@ class LineSplitter:
 
     def _create_line(self, text: str) -> Line | None:
         self._number += 1
-        text = text.strip().lstrip("\ufeff")  # concatenated files have several byte order marks
+        # Concatenated files have several byte order marks, and Windows' `copy` appends Ctrl-Z.
+        # A spreadsheet writes a separator for each empty column.
+        text = text.strip().lstrip("\ufeff").rstrip("\x1a,;")
         if text.startswith('"') and text.endswith('"'):  # a spreadsheet quotes the cell
             text = text[1:-1].replace('""', '"')
         if not text:
