@@ -8,7 +8,7 @@ from openai.types.chat import ChatCompletion
 from openai.types.responses import Response
 
 from layerpool.errors import PoolUnavailableError
-from tests.batches.client import check_answers, create_line, create_lines
+from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.events import read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
 from tests.gateway.key_client import count_open_streams
@@ -97,6 +97,25 @@ async def test_cancellation_keeps_finished_results(user, store):
     assert (await user.sdk.batches.cancel(batch.id)).status == "cancelling"
     batch = await check_early_end(user, batch, store, "cancelled", "batch_cancelled")
     assert await user.sdk.batches.cancel(batch.id) == batch
+
+
+async def test_finished_results_are_readable_before_the_end(user, create_user, gateway):
+    batch = await start_blocked_batch(user)
+    file_id = batch.partial_output_file_id
+    assert (batch.output_file_id, batch.partial_error_file_id) == (None, None)
+    content = (await user.sdk.files.content(file_id)).content
+    answers = {result["custom_id"]: result for result in map(json.loads, content.splitlines())}
+    assert len(answers) == 3
+    check_answers(answers, 5)
+    with pytest.raises(openai.NotFoundError):
+        await (await create_user(gateway)).sdk.files.content(file_id)
+    with pytest.raises(openai.ConflictError, match="has not ended"):
+        await user.sdk.files.delete(file_id)
+
+    gateway.backend.token_limit = 10**6
+    batch = await user.wait_for_batch(batch)
+    assert (batch.output_file_id, batch.partial_output_file_id) == (file_id, None)
+    assert (await user.sdk.files.content(file_id)).content.startswith(content)
 
 
 async def test_the_window_ignores_the_wall_clock(user, store, monkeypatch):
@@ -234,3 +253,22 @@ async def test_a_batch_pauses_before_the_store_is_full(user, gateway, store):
     await read_json(user.key.post_completion(gateway, max_tokens=1))
     store._capacity._used_bytes = 0
     assert len((await user.read_results(batch))[1]) == 100
+
+
+async def test_a_full_key_pauses_only_its_own_batches(user, create_user, gateway, store):
+    """The three files of a batch count 49 kB, and 60 kB are free."""
+    file = await user.upload_file(encode_lines(create_lines(1)))
+    other, record_measurement = await create_user(gateway), store._capacity.record_measurement
+    inputs = [await x.upload_file(encode_lines(create_lines(3))) for x in (user, other)]
+    store._capacity.record_measurement = lambda *_: None
+    record_measurement(10**7 - 60_000, 3 * 10**7)
+    batch, other_batch = [
+        await x.sdk.batches.create(
+            input_file_id=y.id, endpoint="/v1/completions", completion_window="24h"
+        )
+        for x, y in zip((user, other), inputs, strict=True)
+    ]
+    await user.wait_for_batch(batch, lambda x: x.wait_reason == "store_full")
+    assert len((await other.read_results(other_batch))[1]) == 3
+    await user.sdk.files.delete(file.id)
+    assert len((await user.read_results(batch))[1]) == 3

@@ -62,6 +62,48 @@ async def test_an_interrupted_command_attaches_again(user, gateway, tmp_path):
     assert "completed: 3 of 4 done, 1 failed" in (await run_command(user, "list"))[0]
 
 
+async def test_the_command_writes_partial_results(user, gateway, tmp_path):
+    lines = [*create_lines(3), create_line(3, max_tokens=9), create_line(4, top_p=7)]
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(lines))
+    partial_path = tmp_path / "night.output.partial.jsonl"
+    gateway.backend.token_limit = 5
+    assert (await run_command(user, "run", path, "--no-wait"))[1] == 0
+    [batch] = (await user.sdk.batches.list()).data
+    await user.wait_for_batch(batch, lambda x: x.request_counts.completed == 3)
+    output, exit_code = await run_command(user, "run", path, "--no-wait")
+    assert (exit_code, "3 of 5 done, 1 failed" in output) == (0, True)
+    assert sorted(parse_results(partial_path.read_text())) == ["r0", "r1", "r2"]
+    assert list(parse_results((tmp_path / "night.errors.partial.jsonl").read_text())) == ["r4"]
+
+    partial_path.unlink()
+    process = await start_command(user, "run", path)
+    async with asyncio.timeout(60):
+        while not partial_path.exists():
+            await asyncio.sleep(0.05)
+    assert not (tmp_path / "night.output.jsonl").exists()
+    gateway.backend.token_limit = 9
+    await process.communicate()
+    assert len(parse_results((tmp_path / "night.output.jsonl").read_text())) == 4
+    assert not list(tmp_path.glob("*partial*"))
+
+
+async def test_the_command_leaves_no_unused_file(user, gateway, tmp_path):
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)))
+    assert "completion_window" in (await run_command(user, "run", path, "--window", "1w"))[0]
+    assert (await run_command(user, "run", path))[1] == 0
+    [batch] = (await user.sdk.batches.list()).data
+    assert [file.id for file in (await user.sdk.files.list()).data] == [batch.output_file_id]
+    assert (await run_command(user, "delete", batch.id))[1] == 0
+    assert not (await user.sdk.files.list()).data
+
+    gateway.backend.token_limit = 0
+    assert "Submitted" in (await run_command(user, "run", path, "--no-wait"))[0]
+    output, exit_code = await run_command(
+        user, "delete", (await user.sdk.batches.list()).data[0].id
+    )
+    assert (exit_code, "cancel it first" in output) == (1, True)
+
+
 async def test_the_command_names_a_bad_line(user, tmp_path):
     (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)) + b"{")
     output, exit_code = await run_command(user, "run", path)

@@ -1,4 +1,5 @@
 import asyncio
+import gzip
 import json
 import random
 
@@ -10,6 +11,7 @@ from tests.batches.client import check_answers, create_line, create_lines, encod
 from tests.gateway.key_client import wait_for_result
 
 CLEAN_TEXT = encode_lines(create_lines(3, prompt='grüß "dich"\u2028')).decode()
+QUOTED_TEXT = '"' + CLEAN_TEXT[:-1].replace('"', '""').replace("\n", '"\n"') + '"'
 VARIANTS = {
     "bom": CLEAN_TEXT.encode("utf-8-sig"),
     "crlf": CLEAN_TEXT.replace("\n", "\r\n").encode(),
@@ -18,7 +20,10 @@ VARIANTS = {
     "utf-16-be": CLEAN_TEXT.encode("utf-16-be"),
     "blank lines": ("\n \n" + CLEAN_TEXT.replace("\n", "\t\n\n")).encode(),
     "no final newline": CLEAN_TEXT[:-1].encode(),
-    "quoted cells": ('"' + CLEAN_TEXT[:-1].replace('"', '""').replace("\n", '"\n"') + '"').encode(),
+    "quoted cells": QUOTED_TEXT.encode(),
+    "empty columns": (QUOTED_TEXT.replace("\n", ",,\r\n") + ",,\r\n,,\r\n").encode(),
+    "empty columns with semicolons": (QUOTED_TEXT.replace("\n", ";\r\n") + ";").encode(),
+    "concatenated by copy": CLEAN_TEXT.encode() + b"\x1a",
 }
 
 
@@ -98,6 +103,8 @@ async def test_a_bad_line_is_named(user, store, monkeypatch):
     for data in b"", b"\xef\xbb\xbf\r\n":
         with pytest.raises(openai.BadRequestError, match="has no request"):
             await user.upload_file(data)
+    with pytest.raises(openai.BadRequestError, match="is a workbook or an archive"):
+        await user.upload_file(gzip.compress(start))
     with pytest.raises(openai.BadRequestError, match="only 'batch'"):
         await user.sdk.files.create(file=start, purpose="fine-tune")
     await wait_for_keys(store, "files/", [])
@@ -105,7 +112,7 @@ async def test_a_bad_line_is_named(user, store, monkeypatch):
 
 async def test_large_files_are_refused(user, store, monkeypatch):
     data = create_large_file(100)
-    store._capacity.record_measurement(0, 10**6)
+    store._capacity.record_measurement(200_000, 10**6)
     with pytest.raises(openai.APIStatusError, match="the store is full") as caught:
         await user.upload_file(data)
     assert caught.value.status_code == 507
@@ -115,6 +122,30 @@ async def test_large_files_are_refused(user, store, monkeypatch):
         with pytest.raises(openai.BadRequestError, match="file: larger than"):
             await user.upload_file(data)
     await wait_for_keys(store, "files/", [])
+
+
+async def test_one_key_leaves_space_for_the_files_of_others(user, create_user, gateway, store):
+    """Uploads have 1 MB, and each file takes about 0.29 MB."""
+    data, record_measurement = create_large_file(50), store._capacity.record_measurement
+    store._capacity.record_measurement = lambda *_: None
+    record_measurement(0, 4 * 10**6)
+    gateway.backend.token_limit = 0
+    file = await user.upload_file(data)
+    batch = await user.sdk.batches.create(
+        input_file_id=file.id, endpoint="/v1/completions", completion_window="24h"
+    )
+    await user.sdk.files.delete(file.id)  # it counts until its batch ends
+    with pytest.raises(openai.APIStatusError, match="this API key's files take") as caught:
+        await user.upload_file(data)
+    assert caught.value.status_code == 507
+    await wait_for_keys(store, "files/garbage/", [f"files/garbage/{file.id}"])
+    record_measurement(300_000, 4 * 10**6)
+    await (await create_user(gateway)).upload_file(data)
+
+    await user.sdk.batches.cancel(batch.id)
+    await user.wait_for_batch(batch)
+    record_measurement(300_000, 4 * 10**6)
+    await user.upload_file(data)
 
 
 async def test_the_upload_of_a_killed_gateway_is_deleted(

@@ -27,7 +27,11 @@ class NoCoordinatorError(LayerpoolError):
     """No coordinator has answered, so a later attempt can succeed."""
 
 
-class _FileError(LayerpoolError):
+class NotFoundError(LayerpoolError):
+    """The pool has answered 404."""
+
+
+class FileError(LayerpoolError):
     def __init__(self, action: str, path: Path, error: OSError) -> None:
         super().__init__(f"cannot {action} {path}: {error.strerror}")
 
@@ -60,14 +64,15 @@ class BatchClient:
             with path.open("rb") as file:
                 digest = hashlib.file_digest(file, "sha256").hexdigest()
         except OSError as error:
-            raise _FileError("read", path, error) from error
+            raise FileError("read", path, error) from error
         earlier_ids = [batch["id"] for batch in await self.list_batches()]
 
         async def submit_to(url: str) -> Batch:
             """An attempt whose answer was lost may have created the batch."""
             for batch in await self._list_batches(url):
                 is_excluded = is_new and batch["id"] in earlier_ids
-                if (batch["metadata"] or {}).get(DIGEST_FIELD) == digest and not is_excluded:
+                is_equal = (batch["metadata"] or {}).get(DIGEST_FIELD) == digest
+                if is_equal and not is_excluded and await self._has_results(url, batch):
                     return batch
             with path.open("rb") as file:
                 form = aiohttp.FormData({"purpose": "batch"})
@@ -79,21 +84,30 @@ class BatchClient:
                 "completion_window": window,
                 "metadata": {DIGEST_FIELD: digest},
             }
-            return await self._fetch_json("POST", url, "/v1/batches", json=body)
+            try:
+                return await self._fetch_json("POST", url, "/v1/batches", json=body)
+            finally:  # a batch keeps its input until its end; after a failure here, it expires
+                with contextlib.suppress(LayerpoolError):
+                    await self.delete_file(uploaded["id"])
 
         batch = await self._try_urls(submit_to)
         return batch, batch["id"] not in earlier_ids
 
+    async def delete_file(self, file_id: str) -> None:
+        with contextlib.suppress(NotFoundError):
+            path = f"/v1/files/{file_id}"
+            await self._try_urls(lambda url: self._fetch_json("DELETE", url, path))
+
     async def download_file(self, file_id: str | None, path: Path) -> None:
         """Replace `path` once the whole file has arrived. Without `file_id` it becomes empty."""
-        partial_path = path.with_name(f"{path.name}.partial")
+        temporary_path = path.with_name(f"{path.name}.download")
 
         def append_data(data: bytes, mode: str = "ab") -> None:
             try:
-                with partial_path.open(mode) as file:
+                with temporary_path.open(mode) as file:
                     file.write(data)
             except OSError as error:
-                raise _FileError("write", partial_path, error) from error
+                raise FileError("write", temporary_path, error) from error
 
         async def download_from(url: str) -> None:
             append_data(b"", "wb")
@@ -106,11 +120,20 @@ class BatchClient:
 
         try:
             await self._try_urls(download_from)
-            partial_path.replace(path)
+            temporary_path.replace(path)
         except OSError as error:
-            raise _FileError("write", path, error) from error
+            raise FileError("write", path, error) from error
         finally:
-            partial_path.unlink(missing_ok=True)
+            temporary_path.unlink(missing_ok=True)
+
+    async def _has_results(self, url: str, batch: Batch) -> bool:
+        """Return False if the batch has ended, and all its result files have been deleted."""
+        file_ids = list(filter(None, [batch["output_file_id"], batch["error_file_id"]]))
+        for file_id in file_ids:
+            with contextlib.suppress(NotFoundError):
+                await self._fetch_json("GET", url, f"/v1/files/{file_id}")
+                return True
+        return not file_ids
 
     async def _list_batches(self, url: str) -> list[Batch]:
         batches: list[Batch] = []
@@ -146,4 +169,4 @@ class BatchClient:
             message = await read_error_message(response)
         if response.status in (500, 502, 503, 504):
             raise aiohttp.ClientError(message)
-        raise LayerpoolError(message)
+        raise NotFoundError(message) if response.status == 404 else LayerpoolError(message)

@@ -163,7 +163,7 @@ class StoreClient:
         finally:
             self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
         """The simulated store has no size limit."""
 
     async def grant_lease(self, ttl_s: int) -> int:

@@ -29,7 +29,7 @@ class StoreCapacity:
         self._used_bytes, self._reserved_bytes = used_bytes, 0
         self._quota_bytes = min(quota_bytes, MAX_QUOTA_BYTES)
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
         is_large = size_bytes > LARGE_REQUEST_BYTES
         fraction = MAX_LARGE_REQUEST_FRACTION if is_large else MAX_QUOTA_FRACTION
         limit_bytes = min(fraction, max_fraction) * self._quota_bytes
@@ -39,5 +39,11 @@ class StoreCapacity:
                 f"the store is full: it holds {used_bytes / 1e6:.1f} MB, and its limit for a "
                 f"request of {size_bytes} bytes is {limit_bytes / 1e6:.1f} MB; wait until stored "
                 f"requests expire, delete stored responses or files, or {self._remedy}"
+            )
+        if key_bytes > (free_bytes := limit_bytes - used_bytes - size_bytes):
+            raise StoreUnavailableError(
+                f"this API key's files take {key_bytes / 1e6:.1f} MB, and the remaining "
+                f"{free_bytes / 1e6:.1f} MB are for other keys; delete some of its files "
+                "(`layerpool batch delete`), or wait until they expire"
             )
         self._reserved_bytes += size_bytes

@@ -158,8 +158,8 @@ class EtcdStore:
             self._free_markers.put_nowait(marker)
             self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
-        self._capacity.reserve_space(size_bytes, max_fraction)
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
+        self._capacity.reserve_space(size_bytes, max_fraction, key_bytes)
 
     async def measure_capacity_forever(self) -> None:
         """Supply the sizes on which `reserve_space` decides."""

@@ -48,10 +48,12 @@ class Store(Protocol):
         With `lease_id`, the keys in `puts` are deleted when that lease ends.
         """
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
         """Raise `StoreUnavailableError` if the store is too full for a new request of that size.
 
         `max_fraction` lowers the share of the store's quota up to which it is accepted.
+        `key_bytes` is what the request's API key has stored. As much must remain free below that
+        limit, so a key takes at most half of the space that the other keys leave.
         """
 
     async def grant_lease(self, ttl_s: int) -> int: ...

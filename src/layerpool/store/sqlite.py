@@ -214,10 +214,10 @@ class SqliteStore:
         self._watches.invalidate_keys([*puts, *deletes])
         return await self._submit_operation(apply_commit, is_write=True)
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0) -> None:
+    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
         if self._reserve and self._reserve.is_released:
             raise StoreUnavailableError(self._describe_full_disk())
-        self._capacity.reserve_space(size_bytes, max_fraction)
+        self._capacity.reserve_space(size_bytes, max_fraction, key_bytes)
 
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = next(self._lease_ids)

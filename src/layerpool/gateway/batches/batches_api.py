@@ -82,8 +82,8 @@ def _describe_batch(batch: BatchRecord, ticket: Ticket | None) -> JsonObject:
         "completion_window": batch.completion_window,
         "status": "cancelling" if cancelling_s and not batch.has_ended else batch.status,
         "wait_reason": batch.wait_reason,
-        "output_file_id": _get_result_file_id(batch, output),
-        "error_file_id": _get_result_file_id(batch, batch.errors),
+        **_describe_result_file("output", batch, output),
+        **_describe_result_file("error", batch, batch.errors),
         **{name: time_s and int(time_s) for name, time_s in times_s.items()},
         "request_counts": {
             "total": batch.input.line_count,
@@ -101,8 +101,13 @@ def _describe_batch(batch: BatchRecord, ticket: Ticket | None) -> JsonObject:
     }
 
 
-def _get_result_file_id(batch: BatchRecord, content: Content) -> str | None:
-    return content.file_id if batch.has_ended and content.line_count else None
+def _describe_result_file(name: str, batch: BatchRecord, content: Content) -> JsonObject:
+    """The id moves to OpenAI's field at the end, because programs take that as a whole file."""
+    file_id = content.file_id if content.line_count else None
+    return {
+        f"{name}_file_id": file_id if batch.has_ended else None,
+        f"partial_{name}_file_id": None if batch.has_ended else file_id,
+    }
 
 
 class BatchesApi:
@@ -197,9 +202,7 @@ class BatchesApi:
             batch, ticket, revision = await self._read_batch(request)
             if batch.has_ended and batch.status != "cancelled":
                 message = f"{batch.batch_id} cannot be cancelled: its status is {batch.status!r}"
-                error = ApiError(409, "batch_ended", message)
-                error.headers = {"X-Should-Retry": "false"}
-                raise error
+                raise layout.create_conflict_error("batch_ended", message)
             if ticket and ticket.cancelling_unix_s is None:
                 ticket = replace(ticket, cancelling_unix_s=get_unix_time_s())
                 store_key = layout.TICKET_PREFIX + batch.batch_id

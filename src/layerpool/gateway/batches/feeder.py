@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
+from layerpool.environment import get_time_s
 from layerpool.errors import PoolUnavailableError, PromptTooLargeError
-from layerpool.gateway.batches.layout import BatchRecord, WaitReason
+from layerpool.gateway.batches.layout import BatchRecord, WaitReason, measure_key_bytes
 from layerpool.gateway.batches.lines import Line
 from layerpool.gateway.batches.preparation import PreparedLine, get_request_id, prepare_line
 from layerpool.gateway.http import ApiError
@@ -30,6 +32,7 @@ MAX_STARTED_LINE_COUNT = 1024
 MAX_QUEUED_TOKEN_COUNT = 2**20  # in the prompts of the queued lines of one key
 ROOM_INTERVAL_S = 0.02
 LIMIT_INTERVAL_S = 0.25
+KEY_SIZE_INTERVAL_S = 5.0
 LINE_COST = 4 * REQUEST_COST  # of the event loop's time, with the start of its stream
 
 
@@ -52,6 +55,7 @@ class Feeder:
         self._backend = registry.context.backend
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by key id
         self._wait_reasons: dict[str, WaitReason] = {}  # by key id
+        self._key_sizes: dict[str, tuple[int, float]] = {}  # stored bytes and their time, by key id
 
     def get_wait_reason(self, key_id: str) -> WaitReason | None:
         if not self._backend.is_ready():
@@ -137,7 +141,7 @@ class Feeder:
         try:
             while True:
                 count = self._compute_reservation(key_id, choices, line.has_token_limit)
-                if not self._reserve_space(choices):
+                if not await self._reserve_space(key_id, choices):
                     self._wait_reasons[key_id] = "store_full"
                 elif not self._has_exhausted_line(key_id) and (
                     added := await service.admit_batch_line(gateway_id, key_id, choices, count)
@@ -179,10 +183,15 @@ class Feeder:
             return max_count
         return min(step, day_count)
 
-    def _reserve_space(self, choices: list[NewChoice]) -> bool:
+    async def _reserve_space(self, key_id: str, choices: list[NewChoice]) -> bool:
+        store = self._registry.context.store
+        key_bytes, measured_s = self._key_sizes.get(key_id, (0, -math.inf))
+        if get_time_s() - measured_s >= KEY_SIZE_INTERVAL_S:
+            key_bytes = await measure_key_bytes(store, key_id)
+            self._key_sizes[key_id] = key_bytes, get_time_s()
         try:
             size_bytes = sum(len(choice.record) for choice in choices)
-            self._registry.context.store.reserve_space(size_bytes, MAX_BATCH_FRACTION)
+            store.reserve_space(size_bytes, MAX_BATCH_FRACTION, key_bytes)
         except StoreUnavailableError:
             return False
         return True

@@ -135,7 +135,7 @@ class FilesApi:
                     raise ParameterError(str(part.name), "occurs twice")
                 if part.name == "file":
                     filename = (part.filename or filename).encode(errors="replace").decode()
-                    content = await upload.store_content(_read_chunks(part))
+                    content = await upload.store_content(request[API_KEY].id, _read_chunks(part))
                 else:
                     fields[str(part.name)] = await _read_field(part)
         except TimeoutError:
@@ -170,7 +170,11 @@ class FilesApi:
 
     async def _read_own_file(self, request: web.Request) -> FileRecord:
         key_id, file_id = request[API_KEY].id, request.match_info["id"]
-        return (await layout.read_file(self._store, key_id, file_id))[0]
+        file = await layout.read_any_file(self._store, key_id, file_id)
+        if isinstance(file, Content):
+            message = f"the batch of {file_id} has not ended; only the file's content can be read"
+            raise layout.create_conflict_error("file_incomplete", message)
+        return file
 
     async def _retrieve_file(self, request: web.Request) -> web.Response:
         return create_json_response(_describe_file(await self._read_own_file(request)))
@@ -181,7 +185,11 @@ class FilesApi:
         return create_json_response({"id": file_id, "object": "file", "deleted": True})
 
     async def _send_own_content(self, request: web.Request) -> web.StreamResponse:
-        return await self._send_content(request, (await self._read_own_file(request)).content)
+        key_id, file_id = request[API_KEY].id, request.match_info["id"]
+        file = await layout.read_any_file(self._store, key_id, file_id)
+        return await self._send_content(
+            request, file if isinstance(file, Content) else file.content
+        )
 
     async def _send_revoked_content(self, request: web.Request) -> web.StreamResponse:
         """An administrator can save the results of a key that can no longer read them."""

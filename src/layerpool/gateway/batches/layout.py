@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import re
 from typing import Literal, TypeVar
 
@@ -31,6 +32,8 @@ API_BY_ENDPOINT: dict[str, Api] = {
 BatchStatus = Literal["validating", "in_progress", "completed", "cancelled", "expired", "failed"]
 WaitReason = Literal["workers", "daily_token_limit", "store_full"]
 
+MIN_FILE_BYTES = 2**14  # what each file counts at least, which bounds the number of a key's files
+
 _ID_PATTERN = re.compile("(file-|batch_)[0-9a-f]{32}")
 
 T = TypeVar("T")
@@ -43,6 +46,7 @@ class Content(msgspec.Struct, frozen=True, array_like=True):
     part_count: int = 0
     size_bytes: int = 0  # before compression
     line_count: int = 0  # without blank lines
+    stored_bytes: int = 0  # after compression
 
 
 class FileRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -110,6 +114,10 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
     def has_ended(self) -> bool:
         return self.ended_unix_s is not None
 
+    @property
+    def results(self) -> tuple[Content, Content]:
+        return self.output, self.errors
+
 
 def create_object_id(prefix: Literal["file-", "batch_"]) -> str:
     """Ids sort by their time, so a list's page can follow an object that has been deleted."""
@@ -137,6 +145,12 @@ def create_not_found_error(kind: Literal["file", "batch"], object_id: str) -> Ap
     return ApiError(404, f"{kind}_not_found", message)
 
 
+def create_conflict_error(code: str, message: str) -> ApiError:
+    error = ApiError(409, code, message)
+    error.headers = {"X-Should-Retry": "false"}
+    return error
+
+
 async def read_file(store: Store, key_id: str, file_id: str) -> tuple[FileRecord, int]:
     """Return the record and its revision. The files of other keys appear not to exist."""
     entry = _ID_PATTERN.fullmatch(file_id) and await store.get(get_file_key(key_id, file_id))
@@ -145,11 +159,36 @@ async def read_file(store: Store, key_id: str, file_id: str) -> tuple[FileRecord
     return msgspec.msgpack.decode(entry.value, type=FileRecord), entry.revision
 
 
+async def read_any_file(store: Store, key_id: str, file_id: str) -> FileRecord | Content:
+    """A result file of an unfinished batch has no record. Its `Content` has the saved lines."""
+    with contextlib.suppress(ApiError):
+        return (await read_file(store, key_id, file_id))[0]
+    for batch in await read_unfinished_batches(store, key_id):
+        for content in batch.results:
+            if content.file_id == file_id:
+                return content
+    return (await read_file(store, key_id, file_id))[0]  # its batch may have ended meanwhile
+
+
 async def read_batch(store: Store, key_id: str, batch_id: str) -> BatchRecord:
     entry = _ID_PATTERN.fullmatch(batch_id) and await store.get(get_batch_key(key_id, batch_id))
     if not entry:
         raise create_not_found_error("batch", batch_id)
     return msgspec.msgpack.decode(entry.value, type=BatchRecord)
+
+
+async def read_unfinished_batches(store: Store, key_id: str) -> list[BatchRecord]:
+    batches = await read_values(store, get_batch_key(key_id, ""), BatchRecord)
+    return [batch for batch in batches.values() if not batch.has_ended]
+
+
+async def measure_key_bytes(store: Store, key_id: str) -> int:
+    """Return the stored size of the key's files, with those of its unfinished batches."""
+    batches = await read_unfinished_batches(store, key_id)  # first, since their end creates files
+    files = await read_values(store, get_file_key(key_id, ""), FileRecord)
+    contents = {x.file_id: x for batch in batches for x in (batch.input, *batch.results)}
+    contents |= {file_id: record.content for file_id, record in files.items()}
+    return sum(max(content.stored_bytes, MIN_FILE_BYTES) for content in contents.values())
 
 
 async def read_values(store: Store, prefix: str, value_type: type[T]) -> dict[str, T]:

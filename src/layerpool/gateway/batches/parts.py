@@ -6,6 +6,8 @@ import asyncio
 import zlib
 from collections.abc import AsyncIterator
 
+from msgspec.structs import replace
+
 from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.layout import Content
 from layerpool.store.interface import Store
@@ -37,8 +39,11 @@ class PartEncoder:
             return {}
         del self._buffer[: len(data)]
         parts, old = await asyncio.to_thread(_compress_parts, data), self.content
-        self.content = Content(
-            old.file_id, old.part_count + len(parts), old.size_bytes + len(data), old.line_count
+        self.content = replace(
+            old,
+            part_count=old.part_count + len(parts),
+            size_bytes=old.size_bytes + len(data),
+            stored_bytes=old.stored_bytes + sum(map(len, parts)),
         )
         return {layout.get_part_key(old.file_id, i): x for i, x in enumerate(parts, old.part_count)}
 

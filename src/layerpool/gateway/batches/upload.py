@@ -40,17 +40,18 @@ class Upload:
         self._marker_key = layout.UPLOAD_PREFIX + self._encoder.content.file_id
         self._revision = 0
 
-    async def store_content(self, chunks: AsyncIterator[bytes]) -> Content:
+    async def store_content(self, key_id: str, chunks: AsyncIterator[bytes]) -> Content:
+        key_bytes = await layout.measure_key_bytes(self._store, key_id)
         buffer, size_bytes = bytearray(), 0
         async for chunk in chunks:
             size_bytes += len(chunk)
             check_file_size(size_bytes)
             buffer += chunk
             while len(buffer) >= (commit_bytes := COMMIT_PART_COUNT * PART_BYTES):
-                await self._store_data(bytes(buffer[:commit_bytes]))
+                await self._store_data(bytes(buffer[:commit_bytes]), key_bytes)
                 del buffer[:commit_bytes]
         if buffer:
-            await self._store_data(bytes(buffer))
+            await self._store_data(bytes(buffer), key_bytes)
         await asyncio.to_thread(self.validator.validate_data, b"")
         return replace(self._encoder.content, line_count=self.validator.line_count)
 
@@ -64,12 +65,14 @@ class Upload:
             if entry := await self._store.get(self._marker_key):
                 await discard_upload(self._store, self._marker_key, entry)
 
-    async def _store_data(self, data: bytes) -> None:
+    async def _store_data(self, data: bytes, key_bytes: int) -> None:
+        """`key_bytes` is the stored size of the key's other files."""
         await asyncio.to_thread(self.validator.validate_data, data)
         self._encoder.append_data(data)
         parts = await self._encoder.take_parts()
+        key_bytes += self._encoder.content.stored_bytes
         try:
-            self._store.reserve_space(sum(map(len, parts.values())), MAX_UPLOAD_FRACTION)
+            self._store.reserve_space(sum(map(len, parts.values())), MAX_UPLOAD_FRACTION, key_bytes)
         except StoreUnavailableError as error:
             refusal = ApiError(507, "store_full", f"the file cannot be saved: {error}")
             refusal.headers = {"X-Should-Retry": "false"}
