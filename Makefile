@@ -5,10 +5,13 @@ PIP_INSTALL := PIP_CONSTRAINT=constraints.txt PIP_BUILD_CONSTRAINT=constraints.t
 	$(BIN)/python -m pip install --quiet --no-compile
 BUILD_INPUTS := pyproject.toml constraints.txt $(wildcard setup.py) $(shell find src -name '*.c' -o -name '*.h')
 
+CORE_COUNT := $(shell $(PYTHON) -c "import os; \
+	print(len(os.sched_getaffinity(0)) if hasattr(os, 'sched_getaffinity') else os.cpu_count())")
 # An end-to-end test starts about six processes, so each pytest worker gets four cores.
-TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "import os; \
-	core_count = len(os.sched_getaffinity(0)) if hasattr(os, 'sched_getaffinity') else os.cpu_count(); \
-	print(min(8, max(1, core_count // 4)))")
+TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "print(min(8, max(1, $(CORE_COUNT) // 4)))")
+# These tests run in virtual time or without I/O, so each needs one core, and no load disturbs it.
+SIMULATED_TESTS := tests/simulation tests/planner tests/scheduler tests/leader
+PYTEST := $(BIN)/pytest --dist worksteal -ra
 
 # `test,clients` adds the tests of third-party clients and of the dashboard in a browser.
 # It needs Node.js and npm.
@@ -26,16 +29,21 @@ LITELLM_VERSION := 1.116.2
 LITELLM_REQUIREMENTS := tests/gateway/litellm_requirements.txt
 LITELLM_STAMP := .tools/litellm/.installed
 
-.PHONY: install demo test lint constraints
+.PHONY: install demo test test-simulated test-processes lint constraints
 
 install: .venv/.installed
 
 demo: .venv/.installed
 	$(BIN)/layerpool demo
 
-test: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP) $(LITELLM_STAMP))
+test: test-simulated test-processes
+
+test-simulated: $(TEST_STAMP)
+	$(PYTEST) --numprocesses $(CORE_COUNT) $(SIMULATED_TESTS) $(PYTEST_ARGUMENTS)
+
+test-processes: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP) $(LITELLM_STAMP))
 	scripts/install-etcd.sh
-	$(BIN)/pytest --numprocesses $(TEST_WORKER_COUNT) --dist worksteal -ra $(PYTEST_ARGUMENTS)
+	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(SIMULATED_TESTS:%=--ignore %) $(PYTEST_ARGUMENTS)
 
 lint: $(TEST_STAMP)
 	$(BIN)/ruff check .
