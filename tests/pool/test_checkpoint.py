@@ -24,6 +24,7 @@ from layerpool.testbed.admin import AdminClient
 from layerpool.testbed.hosts.network import LoopbackNetwork
 from layerpool.testbed.hosts.spec import WorkerSpec
 from tests.desktop.pool_helpers import list_owners
+from tests.models.llama.checkpoints import QWEN_EXPERT_SETTINGS, generate_tensors, write_checkpoint
 
 MODEL_NAME = "HuggingFaceTB/SmolLM2-135M-Instruct"
 LAYERPOOL = [sys.executable, "-m", "layerpool"]
@@ -240,7 +241,21 @@ def test_quantized_streams_stay_exact_through_a_migration_and_a_crash(
     start_pool, tmp_path, quantization
 ):
     run_command("model", "import", MODEL_NAME, tmp_path / "model", "--quantize", quantization)
-    model = open_model(tmp_path / "model")
+    assert_exact_through_a_migration_and_a_crash(start_pool, open_model(tmp_path / "model"))
+
+
+@pytest.mark.parametrize("options", [[], ["--quantize", "int4"]], ids=["bf16", "int4"])
+def test_mixture_of_experts_stays_exact_through_a_migration_and_a_crash(
+    start_pool, tmp_path, options
+):
+    settings = QWEN_EXPERT_SETTINGS | {"vocab_size": 49152, "max_position_embeddings": 8192}
+    settings |= {"hidden_size": 256, "num_hidden_layers": 4}
+    source = write_checkpoint(tmp_path / "checkpoint", settings, generate_tensors(settings))
+    run_command("model", "import", source, tmp_path / "model", "--tokenizer", MODEL_NAME, *options)
+    assert_exact_through_a_migration_and_a_crash(start_pool, open_model(tmp_path / "model"))
+
+
+def assert_exact_through_a_migration_and_a_crash(start_pool, model):
     oldest = (list_instruction_sets()[:-1] or ["portable"])[-1]
     workers = [
         WorkerSpec("newest", MEMORY_BYTES),

@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+import msgspec
+import numpy as np
 import pytest
 
 from layerpool.protocol.measurements import LayerCost
@@ -34,3 +36,25 @@ def test_probe_measures_the_cost_and_the_share(monkeypatch, tick_s, share):
         COST.predict_duration_s(32, 22_400), rel=0.02
     )
     assert result.sustained_ratio == pytest.approx(share, rel=0.1)
+
+
+def test_probe_separates_the_cost_of_reading_experts(monkeypatch):
+    expected, clock = LayerCost(2e-3, 4e-4, 1.5e-8, 0.06, 8 / 128), SimpleNamespace(time_s=0.0)
+
+    def forward(activations, layout, cache):
+        distinct_count, token_count = len(np.unique(activations, axis=0)), len(activations)
+        clock.time_s += expected.predict_duration_s(token_count, layout.attended_token_count)
+        clock.time_s += expected.predict_expert_s(distinct_count)
+        clock.time_s -= expected.predict_expert_s(token_count)
+
+    for name in ("get_time_s", "get_thread_time_s"):
+        monkeypatch.setattr(speed_probe, name, lambda: clock.time_s)
+    backend = SimpleNamespace(create_probe_layer=lambda: SimpleNamespace(forward=forward))
+    config = {"expert_count": 128, "active_expert_count": 8}
+    probe = speed_probe.SpeedProbe(
+        backend, msgspec.structs.replace(create_manifest(80), config=config)
+    )
+    while (result := probe.run_step(1)) is None:
+        pass
+    actual = msgspec.structs.astuple(result.cost)
+    assert actual == pytest.approx(msgspec.structs.astuple(expected), rel=0.01)

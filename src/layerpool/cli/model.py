@@ -158,7 +158,7 @@ def import_model(
     ] = None,
     input_type: InputTypeOption = InputType.F32,
 ) -> None:
-    """Convert a Llama, Mistral, Qwen2 or Qwen3 checkpoint to a model directory."""
+    """Convert a Llama, Mistral, Mixtral, Qwen2 or Qwen3 checkpoint to a model directory."""
     from layerpool.models.llama import import_checkpoint
 
     manifest = import_checkpoint(

@@ -72,6 +72,12 @@ class ModelManifest(msgspec.Struct, frozen=True, kw_only=True):
         return max(2 * self.max_context_tokens, MIN_PROMPT_CACHE_TOKENS)
 
     @property
+    def active_expert_ratio(self) -> float:
+        """The share of a layer's experts that one token selects; 0 without experts."""
+        expert_count: int = self.config.get("expert_count", 0)
+        return self.config["active_expert_count"] / expert_count if expert_count else 0.0
+
+    @property
     def weight_bytes(self) -> int:
         return sum(layer.size_bytes for layer in self.layers)
 
@@ -225,7 +231,8 @@ class Backend(Protocol):
     def create_probe_layer(self) -> Layer:
         """Return a layer whose `forward` costs as much as a typical one and needs no blob.
 
-        It must accept all-zero activations and cache, and use little memory.
+        It must accept all-zero activations and cache, and use little memory. With experts,
+        distinct rows of float32 activations select them at random.
         """
 
     def compute_known_answer(self) -> str:

@@ -36,9 +36,38 @@ def select_architecture(name):
     return {"architectures": [f"{name}ForCausalLM"], "model_type": name.lower()}
 
 
+MIXTRAL_SETTINGS = QUANTIZABLE_SETTINGS | select_architecture("Mixtral")
+MIXTRAL_SETTINGS |= {"intermediate_size": 96, "num_local_experts": 4, "num_experts_per_tok": 2}
+QWEN_EXPERT_SETTINGS = QUANTIZABLE_SETTINGS | {
+    "architectures": ["Qwen3MoeForCausalLM"],
+    "model_type": "qwen3_moe",
+    "moe_intermediate_size": 160,
+    "num_experts": 18,
+    "num_experts_per_tok": 3,
+    "norm_topk_prob": True,
+}
+
+
+def list_mlp_shapes(settings):
+    hidden_size = settings["hidden_size"]
+    size = settings.get("moe_intermediate_size", settings["intermediate_size"])
+    shapes = [(size, hidden_size), (size, hidden_size), (hidden_size, size)]
+    prefix, names = "mlp", ["gate_proj", "up_proj", "down_proj"]
+    if settings["model_type"] == "mixtral":
+        prefix, names = "block_sparse_moe", ["w1", "w3", "w2"]
+    matrices = dict(zip(names, shapes, strict=True))
+    if expert_count := settings.get("num_experts", settings.get("num_local_experts")):
+        matrices = {"gate": (expert_count, hidden_size)} | {
+            f"experts.{index}.{name}": shape
+            for index in range(expert_count)
+            for name, shape in matrices.items()
+        }
+    return {f"{prefix}.{name}": shape for name, shape in matrices.items()}
+
+
 def generate_tensors(settings):
     """Return float32 tensors whose values are exact in both bfloat16 and float16."""
-    hidden_size, intermediate_size = settings["hidden_size"], settings["intermediate_size"]
+    hidden_size = settings["hidden_size"]
     query_size = settings["num_attention_heads"] * settings["head_dim"]
     key_size = settings["num_key_value_heads"] * settings["head_dim"]
     shapes = {"model.embed_tokens": (settings["vocab_size"], hidden_size)}
@@ -53,9 +82,7 @@ def generate_tensors(settings):
             "self_attn.k_proj": (key_size, hidden_size),
             "self_attn.v_proj": (key_size, hidden_size),
             "self_attn.o_proj": (hidden_size, query_size),
-            "mlp.gate_proj": (intermediate_size, hidden_size),
-            "mlp.up_proj": (intermediate_size, hidden_size),
-            "mlp.down_proj": (hidden_size, intermediate_size),
+            **list_mlp_shapes(settings),
         }.items():
             shapes[f"model.layers.{index}.{name}"] = shape
     shapes = {f"{name}.weight": shape for name, shape in shapes.items()}
@@ -64,7 +91,7 @@ def generate_tensors(settings):
         if settings["model_type"] == "qwen2":
             for name, size in (("q", query_size), ("k", key_size), ("v", key_size)):
                 shapes[f"{prefix}.{name}_proj.bias"] = (size,)
-        if settings["model_type"] == "qwen3":
+        if settings["model_type"] in ("qwen3", "qwen3_moe"):
             for name in "qk":
                 shapes[f"{prefix}.{name}_norm.weight"] = (settings["head_dim"],)
     generator = np.random.default_rng(0)
@@ -79,7 +106,7 @@ def generate_tensors(settings):
 
 def write_safetensors(path, tensors, dtype):
     """`dtype` is that of all tensors, or a function of a tensor's name."""
-    header, data = {}, b""
+    header, data = {}, bytearray()
     for name, tensor in tensors.items():
         tensor_type = dtype(name) if callable(dtype) else dtype
         encoded = {

@@ -12,6 +12,8 @@ import numpy as np
 
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
+    MIXTRAL_SETTINGS,
+    QWEN_EXPERT_SETTINGS,
     generate_tensors,
     select_architecture,
     write_checkpoint,
@@ -20,12 +22,28 @@ from tests.models.llama.checkpoints import (
 LOGITS_PATH = Path(__file__).with_name("transformers_logits.npz")
 TOKEN_IDS = np.arange(40) * 37 % 301
 POSITIONS = [0, 1, 17, 39]
+YARN_SCALING = {"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 128}
 VARIANTS = {
     "llama-float32": ({}, "F32"),
     "mistral": (select_architecture("Mistral") | {"sliding_window": None}, "BF16"),
     "mistral-full-window": (select_architecture("Mistral") | {"sliding_window": 40}, "F16"),
     "qwen2": (select_architecture("Qwen2") | {"sliding_window": 8}, "BF16"),
     "qwen3-tied": (select_architecture("Qwen3") | {"tie_word_embeddings": True}, "BF16"),
+    "mixtral": (MIXTRAL_SETTINGS, "BF16"),
+    "qwen3-moe": (QWEN_EXPERT_SETTINGS, "BF16"),
+    "qwen3-moe-unnormalized": (QWEN_EXPERT_SETTINGS | {"norm_topk_prob": False}, "F16"),
+    "yarn": ({"rope_scaling": YARN_SCALING | {"attn_factor": 0.88}}, "BF16"),
+    "yarn-qwen3-moe": (QWEN_EXPERT_SETTINGS | {"rope_scaling": YARN_SCALING}, "BF16"),
+    "yarn-bounds": (
+        {"rope_scaling": YARN_SCALING | {"beta_fast": 8, "beta_slow": 2, "truncate": False}},
+        "BF16",
+    ),
+    "yarn-attention-factor": ({"rope_scaling": YARN_SCALING | {"attention_factor": 0.8}}, "BF16"),
+    "yarn-mscale": (
+        {"rope_scaling": YARN_SCALING | {"mscale": 1.0, "mscale_all_dim": 0.5}},
+        "BF16",
+    ),
+    "yarn-derived-factor": ({"rope_scaling": YARN_SCALING | {"factor": None}}, "BF16"),
 }
 
 

@@ -18,8 +18,11 @@ from tests.models.llama.record_transformers_logits import (
 def test_logits_match_transformers(tmp_path, name):
     manifest = import_checkpoint(write_variant(name, tmp_path), tmp_path / "model")
     assert manifest.max_context_tokens >= len(TOKEN_IDS)
-    assert manifest.config["format_version"] == (1 if "mistral" in name else 2)
+    is_latest = any(part in name for part in ("mixtral", "moe", "yarn"))
+    assert manifest.config["format_version"] == (3 if is_latest else 1 if "mistral" in name else 2)
     [logits], _ = run_sequences(tmp_path / "model", [TOKEN_IDS])
     expected = np.load(LOGITS_PATH)[name]
     assert expected.std() > 0.5
-    np.testing.assert_allclose(logits[POSITIONS], expected, atol=0.003)  # the cache is float16
+    # The cache is float16, and YaRN multiplies the error of each score.
+    tolerance = 0.003 * manifest.config.get("query_scale", 1)
+    np.testing.assert_allclose(logits[POSITIONS], expected, atol=tolerance)

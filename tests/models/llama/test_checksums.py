@@ -47,13 +47,17 @@ def test_multiplication_detects_a_flipped_bit_for_each_row_count(instruction_set
 
 
 @pytest.fixture(
-    scope="module", params=itertools.product(["Qwen2", "Qwen3"], [None, "int8", "int4"]), ids=str
+    scope="module",
+    params=itertools.product(["Qwen2", "Qwen3", "Mixtral"], [None, "int8", "int4"]),
+    ids=str,
 )
 def model_path(request, tmp_path_factory):
     """Qwen2 has biases, and Qwen3 has head norms. The only layer has the embedding and the head."""
     directory = tmp_path_factory.mktemp("checksums")
     architecture, quantization = request.param
     settings = QUANTIZABLE_SETTINGS | select_architecture(architecture) | {"num_hidden_layers": 1}
+    if architecture == "Mixtral":  # every token selects both experts; YaRN adds a constant
+        settings |= {"num_local_experts": 2, "rope_scaling": {"type": "yarn", "factor": 2}}
     source = write_checkpoint(directory / "source", settings, generate_tensors(settings))
     import_checkpoint(source, directory / "model", quantization=quantization)
     return directory / "model"

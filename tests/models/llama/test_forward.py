@@ -4,12 +4,13 @@ import numpy as np
 import pytest
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
-from layerpool.models.llama import backend as backend_module
-from layerpool.models.llama import create_backend, import_checkpoint
+from layerpool.models.llama import create_backend, import_checkpoint, probe_layers
 from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instruction_sets
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
+    MIXTRAL_SETTINGS,
     QUANTIZABLE_SETTINGS,
+    QWEN_EXPERT_SETTINGS,
     assert_identical,
     generate_tensors,
     run_sequences,
@@ -24,6 +25,8 @@ LLAMA3_SCALING = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
+# Rounding makes a random router select other experts, unless it selects nearly all of them.
+MOST_EXPERTS_SETTINGS = QWEN_EXPERT_SETTINGS | {"num_experts_per_tok": 15}
 VARIANTS = {
     "grouped": ({}, "BF16"),
     "bfloat16-inputs": ({"input_type": "BF16"}, "BF16"),
@@ -45,6 +48,13 @@ VARIANTS = {
         "BF16",
     ),
     "int4": (QUANTIZABLE_SETTINGS | {"quantization": "int4"}, "F16"),
+    "mixtral": (MIXTRAL_SETTINGS, "BF16"),
+    "experts-bfloat16-inputs": (
+        MIXTRAL_SETTINGS | {"input_type": "BF16", "num_experts_per_tok": 4},
+        "BF16",
+    ),
+    "experts-int8": (MOST_EXPERTS_SETTINGS | {"quantization": "int8"}, "BF16"),
+    "experts-int4": (MOST_EXPERTS_SETTINGS | {"quantization": "int4"}, "BF16"),
 }
 SEQUENCES = [np.random.default_rng(size).integers(0, 301, size) for size in (1, 16, 33, 65, 100)]
 
@@ -87,6 +97,19 @@ def compute_float64_logits(settings, tensors, token_ids):
         pairs = (heads[..., : head_size // 2] + 1j * heads[..., head_size // 2 :]) * rotations
         return np.concatenate([pairs.real, pairs.imag], axis=-1)
 
+    def run_mlp(values, prefix, names=("gate_proj", "up_proj", "down_proj")):
+        gates = project(values, f"{prefix}.{names[0]}")
+        gated = gates / (1 + np.exp(-gates)) * project(values, f"{prefix}.{names[1]}")
+        return project(gated, f"{prefix}.{names[2]}")
+
+    def run_experts(values, prefix, *names):
+        shares = np.exp(project(values, f"{prefix}.gate"))
+        shares *= shares >= np.sort(shares)[:, [-settings["num_experts_per_tok"]]]
+        return sum(
+            share[:, None] * run_mlp(values, f"{prefix}.experts.{index}", *names)
+            for index, share in enumerate(shares.T / shares.sum(axis=1))
+        )
+
     hidden = tensors["model.embed_tokens.weight"][token_ids].astype(np.float64)
     for index in range(settings["num_hidden_layers"]):
         prefix = f"model.layers.{index}"
@@ -95,7 +118,7 @@ def compute_float64_logits(settings, tensors, token_ids):
             project(normalized, f"{prefix}.self_attn.{name}_proj").reshape(length, -1, head_size)
             for name in "qkv"
         )
-        if settings["model_type"] == "qwen3":
+        if settings["model_type"] in ("qwen3", "qwen3_moe"):
             queries = normalize(queries, f"{prefix}.self_attn.q_norm")
             keys = normalize(keys, f"{prefix}.self_attn.k_norm")
         scores = np.einsum("qhd,khd->hqk", rotate(queries), rotate(keys).repeat(group_size, 1))
@@ -104,25 +127,29 @@ def compute_float64_logits(settings, tensors, token_ids):
         attention = np.einsum("hqk,khd->qhd", weights, values.repeat(group_size, 1))
         hidden += project(attention.reshape(length, -1), f"{prefix}.self_attn.o_proj")
         normalized = normalize(hidden, f"{prefix}.post_attention_layernorm")
-        gates = project(normalized, f"{prefix}.mlp.gate_proj")
-        gated = gates / (1 + np.exp(-gates)) * project(normalized, f"{prefix}.mlp.up_proj")
-        hidden += project(gated, f"{prefix}.mlp.down_proj")
+        if settings["model_type"] == "mixtral":
+            hidden += run_experts(normalized, f"{prefix}.block_sparse_moe", ("w1", "w3", "w2"))
+        else:
+            run_network = run_experts if settings["model_type"] == "qwen3_moe" else run_mlp
+            hidden += run_network(normalized, f"{prefix}.mlp")
     head_name = "model.embed_tokens" if settings["tie_word_embeddings"] else "lm_head"
     return project(normalize(hidden, "model.norm"), head_name)
 
 
 def test_logits_match_float64_forward_pass(variant):
     model_path, _, settings, tensors = variant
+    # An error in the router's input also changes the experts' shares.
+    error_factor = 1.5 if "num_experts_per_tok" in settings else 1
     for sequence, logits in zip(SEQUENCES, run_sequences(model_path, SEQUENCES)[0], strict=True):
         expected = compute_float64_logits(settings, tensors, sequence)
         assert expected.std() > 0.5
         if quantization := settings.get("quantization"):
             # Each of 14 random matrices adds an independent error: 0.8% at 8 bits, 7% at 4 bits.
-            max_relative_error = {"int8": 0.04, "int4": 0.35}[quantization]
+            max_relative_error = {"int8": 0.04, "int4": 0.35}[quantization] * error_factor
             assert (logits - expected).std() < max_relative_error * expected.std()
             continue
         tolerance = 0.05 if "input_type" in settings else 0.005  # the cache is float16
-        np.testing.assert_allclose(logits, expected, atol=tolerance)
+        np.testing.assert_allclose(logits, expected, atol=tolerance * error_factor)
 
 
 @pytest.mark.parametrize("instruction_set", list_instruction_sets())
@@ -142,7 +169,7 @@ def test_bits_do_not_depend_on_batch_chunks_threads_or_instruction_set(
 
 def test_probe_layer_repeats_panels_of_small_buffer(variant, monkeypatch):
     manifest = variant[1]
-    monkeypatch.setattr(backend_module, "PROBE_WEIGHT_BYTES", 1024)
+    monkeypatch.setattr(probe_layers, "WEIGHT_BUFFER_BYTES", 1024)
     layer = create_backend(manifest, 2).create_probe_layer()
     layout = BatchLayout(np.array([5]), np.array([3]), np.zeros((1, 1), np.int32))
     activations = np.zeros((3, manifest.activation_bytes), np.uint8)

@@ -1,6 +1,7 @@
 """Imports of GGUF files, against imports of the same weights from safetensors."""
 
 import json
+import re
 from pathlib import Path
 
 import gguf
@@ -16,6 +17,8 @@ from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instru
 from layerpool.models.tokenizer import ModelTokenizer
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
+    MIXTRAL_SETTINGS,
+    QWEN_EXPERT_SETTINGS,
     assert_identical,
     generate_tensors,
     run_sequences,
@@ -26,6 +29,9 @@ from tests.models.llama.checkpoints import (
 SETTINGS = DEFAULT_SETTINGS | {"hidden_size": 256, "intermediate_size": 256, "rope_theta": 512.0}
 SETTINGS |= {"num_attention_heads": 4, "head_dim": 64, "rms_norm_eps": 2.0**-17}
 TOKENS = ["a", "b", "<end>", "ab"] + [f"<unused{index}>" for index in range(297)]
+EXPERT_NAMES = {"w1": "gate", "w2": "down", "w3": "up"}
+EXPERT_NAMES |= {f"{name}_proj": name for name in EXPERT_NAMES.values()}
+EXPERT_SIZES = {key: SETTINGS[key] for key in SETTINGS if SETTINGS[key] != DEFAULT_SETTINGS[key]}
 SEQUENCES = [np.arange(40) * 37 % 301, np.arange(3)]
 
 
@@ -43,11 +49,29 @@ def encode_tensor(tensor, type_name):
     return blocks
 
 
-def write_gguf(path, settings, select_type, metadata=None, extra_tensors=None, **writer_options):
+def write_gguf(
+    path,
+    settings,
+    select_type,
+    metadata=None,
+    extra_tensors=None,
+    stacks_experts=True,
+    **writer_options,
+):
     """Return the values of the file's tensors, in the names and the row order of transformers."""
-    architecture = settings["model_type"]
+    model_type = settings["model_type"]
+    architecture = {"mixtral": "llama", "qwen3_moe": "qwen3moe"}.get(model_type, model_type)
     writer = gguf.GGUFWriter(path, architecture, **writer_options)
     add_config(writer, settings)
+    if "num_experts_per_tok" in settings:
+        writer.add_expert_count(settings.get("num_experts", settings.get("num_local_experts")))
+        writer.add_expert_used_count(settings["num_experts_per_tok"])
+    if "moe_intermediate_size" in settings:
+        writer.add_expert_feed_forward_length(settings["moe_intermediate_size"])
+    if scaling := settings.get("rope_scaling"):
+        writer.add_rope_scaling_type(gguf.RopeScalingType(scaling["rope_type"]))
+        writer.add_rope_scaling_factor(scaling["factor"])
+        writer.add_rope_scaling_orig_ctx_len(scaling["original_max_position_embeddings"])
     writer.add_eos_token_id(2)
     writer.add_tokenizer_model("gpt2")
     writer.add_tokenizer_pre("qwen2")
@@ -58,16 +82,26 @@ def write_gguf(path, settings, select_type, metadata=None, extra_tensors=None, *
     for key, value in (metadata or {}).items():
         writer.add_key_value(key, value, gguf.GGUFValueType.get_type(value))
     names = gguf.get_tensor_name_map(gguf.MODEL_ARCH.QWEN3, settings["num_hidden_layers"])
-    values = {}
+    values, stacks = {}, {}
     for name, tensor in generate_tensors(settings).items():
-        type_name = select_type(name) if tensor.ndim == 2 else "F32"
+        type_name = select_type(name) if tensor.ndim == 2 and ".gate." not in name else "F32"
         quantization_type = gguf.GGMLQuantizationType[type_name]
         data = encode_tensor(tensor, type_name)
         values[name] = gguf.dequantize(data, quantization_type)
         if architecture == "llama" and name.endswith(("q_proj.weight", "k_proj.weight")):
             data = interleave_rotary_rows(data, len(data) // settings["head_dim"])
         stored_name = names.get_name(name, try_suffixes=(".weight", ".bias"))
+        if match := re.search(r"layers.(\d+).*experts.(\d+).(\w+)", name):
+            prefix = f"blk.{match[1]}.ffn_{EXPERT_NAMES[match[3]]}"
+            stored_name = f"{prefix}.{match[2]}.weight"
+            if stacks_experts:
+                stacks.setdefault((f"{prefix}_exps.weight", quantization_type), []).append(data)
+                continue
+        elif ".gate." in name:
+            stored_name = f"blk.{name.split('.')[2]}.ffn_gate_inp.weight"
         writer.add_tensor(stored_name, data, raw_dtype=quantization_type)
+    for (name, quantization_type), experts in stacks.items():
+        writer.add_tensor(name, np.stack(experts), raw_dtype=quantization_type)
     for name, tensor in (extra_tensors or {}).items():
         writer.add_tensor(name, tensor)
     writer.write_header_to_file()
@@ -77,8 +111,8 @@ def write_gguf(path, settings, select_type, metadata=None, extra_tensors=None, *
     return values
 
 
-def import_both(tmp_path, settings, select_type):
-    values = write_gguf(tmp_path / "tiny.gguf", settings, select_type)
+def import_both(tmp_path, settings, select_type, **options):
+    values = write_gguf(tmp_path / "tiny.gguf", settings, select_type, **options)
     source = write_checkpoint(tmp_path / "checkpoint", settings, values, "F32")
     import_checkpoint(source, tmp_path / "expected")
     return import_checkpoint(str(tmp_path / "tiny.gguf"), tmp_path / "actual")
@@ -94,6 +128,31 @@ def test_unquantized_file_gives_the_bits_of_its_checkpoint(tmp_path, architectur
     assert_identical(actual, expected)
     tokenizer = open_model(tmp_path / "actual").tokenizer
     assert tokenizer.encode_chat([{"role": "user", "content": "aba"}]) == [3, 0, 2]
+
+
+@pytest.mark.parametrize("stacks_experts", [True, False])
+@pytest.mark.parametrize(
+    "settings", [MIXTRAL_SETTINGS, QWEN_EXPERT_SETTINGS], ids=["mixtral", "qwen"]
+)
+def test_experts_with_yarn_give_the_bits_of_their_checkpoint(tmp_path, settings, stacks_experts):
+    scaling = {"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 256}
+    settings = settings | EXPERT_SIZES | {"rope_scaling": scaling}
+    manifest = import_both(tmp_path, settings, lambda name: "F16", stacks_experts=stacks_experts)
+    assert manifest.max_context_tokens == 1024
+    actual, expected = (run_sequences(tmp_path / n, SEQUENCES) for n in ("actual", "expected"))
+    assert_identical(actual, expected)
+
+
+def test_quantized_experts_may_differ_in_type_between_matrices(tmp_path):
+    def select_type(name):
+        return "Q6_K" if name.endswith("w2.weight") else "Q4_0" if "w3" in name else "Q4_K"
+
+    manifest = import_both(tmp_path, MIXTRAL_SETTINGS | EXPERT_SIZES, select_type)
+    assert sorted(manifest.config["tensor_types"].values()) == ["Q4_0"] * 2 + ["Q8_0"] * 2
+    actual, expected = (
+        run_sequences(tmp_path / n, SEQUENCES)[0][0] for n in ("actual", "expected")
+    )
+    assert np.median((actual - expected).std(axis=1)) < 0.08 * expected.std()  # 8-bit inputs
 
 
 def select_q4_k_m_type(name):
@@ -146,8 +205,9 @@ def test_rope_frequencies_are_divided_by_their_tensor(tmp_path):
     ("metadata", "message"),
     [
         ({"general.architecture": "gemma3"}, "architecture 'gemma3'"),
-        ({"llama.expert_count": 8}, "expert_count=8"),
-        ({"llama.rope.scaling.type": "yarn", "llama.rope.scaling.factor": 4.0}, "yarn"),
+        ({"llama.expert_count": 8}, r"unsupported tensor blk\.0\.ffn_gate"),
+        ({"llama.rope.scaling.type": "longrope", "llama.rope.scaling.factor": 4.0}, "longrope"),
+        ({"llama.rope.scaling.type": "yarn", "llama.rope.scaling.attn_factor": 2.0}, "attn_factor"),
         ({"llama.attention.key_length": 64, "llama.rope.dimension_count": 32}, "partial rotation"),
         ({"tokenizer.ggml.pre": "falcon"}, "falcon.*--tokenizer"),
     ],

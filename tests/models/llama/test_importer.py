@@ -152,13 +152,13 @@ def test_original_context_length_has_the_priorities_of_transformers():
 @pytest.mark.parametrize(
     ("overrides", "message"),
     [
-        (select_architecture("Qwen3Moe"), "Qwen3MoeForCausalLM"),
+        (select_architecture("Qwen2Moe"), "Qwen2MoeForCausalLM"),
         ({"architectures": ["LlamaForSequenceClassification"]}, "SequenceClassification"),
         ({"hidden_act": "gelu"}, "hidden_act='gelu'"),
         ({"attention_bias": True}, "attention_bias"),
         (select_architecture("Qwen2"), r"q_proj\.bias is missing"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
-        ({"rope_scaling": {"rope_type": "yarn", "factor": 2}}, "yarn"),
+        ({"rope_scaling": {"rope_type": "yarn", "factor": 2, "beta_slow": 64}}, "beta_slow"),
         ({"rope_scaling": {"type": "dynamic", "factor": 2}}, "dynamic"),
         ({"rope_scaling": {"rope_type": "llama3", "factor": 2}}, "low_freq_factor"),
         ({"rope_parameters": {"partial_rotary_factor": 0.5}}, "partial_rotary_factor"),
@@ -201,5 +201,5 @@ def test_backend_refuses_wrong_blob_size_and_format_version(tmp_path, checkpoint
     with pytest.raises(ModelError, match="layer 0 has 4096 bytes"):
         create_backend(manifest, 1).load_layer(0, np.zeros(4096, np.uint8), BlobChecksums([]))
     config = manifest.config | {"format_version": 99}
-    with pytest.raises(ModelError, match="format_version 99; expected 1 or 2"):
+    with pytest.raises(ModelError, match="format_version 99; expected 1 to 3"):
         create_backend(msgspec.structs.replace(manifest, config=config), 1)

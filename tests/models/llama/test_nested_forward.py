@@ -12,18 +12,30 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
 from layerpool.models.llama import create_backend, import_checkpoint, kernels
 from tests.models.llama.checkpoints import (
     QUANTIZABLE_SETTINGS,
+    QWEN_EXPERT_SETTINGS,
     generate_tensors,
     select_architecture,
     write_checkpoint,
 )
 
 
-@pytest.fixture(scope="module", params=[("F32", None), ("BF16", None), ("F32", "int4")], ids=str)
+@pytest.fixture(
+    scope="module",
+    params=[
+        (False, "F32", None),
+        (False, "BF16", None),
+        (False, "F32", "int4"),
+        (True, "F32", "int4"),
+    ],
+    ids=str,
+)
 def model(request, tmp_path_factory):
+    has_experts, *options = request.param
     settings = QUANTIZABLE_SETTINGS | select_architecture("Qwen3")
+    settings |= QWEN_EXPERT_SETTINGS if has_experts else {}
     directory = tmp_path_factory.mktemp("preemption")
     source = write_checkpoint(directory / "checkpoint", settings, generate_tensors(settings))
-    import_checkpoint(source, directory / "model", *request.param)
+    import_checkpoint(source, directory / "model", *options)
     return open_model(directory / "model")
 
 

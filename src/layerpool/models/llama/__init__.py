@@ -1,4 +1,4 @@
-"""The backend for Llama, Mistral, Qwen2 and Qwen3 checkpoints."""
+"""The backend for Llama, Mistral, Mixtral, Qwen2, Qwen3 and Qwen3-MoE checkpoints."""
 
 from layerpool.models.llama.backend import create_backend
 from layerpool.models.llama.importer import import_checkpoint

@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass
 
 from layerpool.models.checksums import CheckedRows, RowRange
-from layerpool.models.llama.config import LlamaConfig
+from layerpool.models.llama.config import ROUTER_TENSOR_SUFFIX, LlamaConfig
 from layerpool.models.llama.matrices import (
     PANEL_COLUMN_COUNT,
     MatrixFormat,
@@ -65,7 +65,7 @@ class Section:
 
 
 def list_decoder_sections(config: LlamaConfig, layer_index: int) -> list[Section]:
-    hidden_size, intermediate_size = config.hidden_size, config.intermediate_size
+    hidden_size = config.hidden_size
     query_size = config.query_head_count * config.head_size
     key_size = config.key_head_count * config.head_size
     shapes_by_section: dict[str, Shapes] = {
@@ -77,11 +77,7 @@ def list_decoder_sections(config: LlamaConfig, layer_index: int) -> list[Section
         },
         "attention_output": {"self_attn.o_proj.weight": (hidden_size, query_size)},
         "mlp_norm": {"post_attention_layernorm.weight": (hidden_size,)},
-        "gate_up": {
-            "mlp.gate_proj.weight": (intermediate_size, hidden_size),
-            "mlp.up_proj.weight": (intermediate_size, hidden_size),
-        },
-        "down": {"mlp.down_proj.weight": (hidden_size, intermediate_size)},
+        **_list_mlp_shapes(config),
     }
     if config.has_projection_bias:
         shapes_by_section["query_bias"] = {"self_attn.q_proj.bias": (query_size,)}
@@ -97,6 +93,22 @@ def list_decoder_sections(config: LlamaConfig, layer_index: int) -> list[Section
             config, name, {f"model.layers.{layer_index}.{key}": shapes[key] for key in shapes}
         )
     ]
+
+
+def _list_mlp_shapes(config: LlamaConfig) -> dict[str, Shapes]:
+    """The matrices of all experts are stacked into one tensor, as in GGUF."""
+    shape = (config.intermediate_size, config.hidden_size)
+    if expert_count := config.expert_count:
+        return {
+            "router": {ROUTER_TENSOR_SUFFIX: (expert_count, config.hidden_size)},
+            "expert_gate": {"mlp.experts.gate_proj.weight": (expert_count, *shape)},
+            "expert_up": {"mlp.experts.up_proj.weight": (expert_count, *shape)},
+            "expert_down": {"mlp.experts.down_proj.weight": (expert_count, *shape[::-1])},
+        }
+    return {
+        "gate_up": {"mlp.gate_proj.weight": shape, "mlp.up_proj.weight": shape},
+        "down": {"mlp.down_proj.weight": shape[::-1]},
+    }
 
 
 def list_sections(config: LlamaConfig, layer_index: int) -> list[Section]:
@@ -116,8 +128,9 @@ def _create_sections(config: LlamaConfig, name: str, shapes: Shapes) -> list[Sec
     for tensor_name, shape in shapes.items():
         weight_type = config.get_tensor_type(tensor_name, shape)
         if not sections or sections[-1].weight_type != weight_type:
-            is_matrix = len(shape) == 2 and tensor_name != EMBEDDING_TENSOR_NAME
-            matrix_format = get_matrix_format(weight_type, config.input_type) if is_matrix else None
+            is_matrix = len(shape) > 1 and tensor_name != EMBEDDING_TENSOR_NAME
+            input_type = "F32" if name == "router" else config.input_type
+            matrix_format = get_matrix_format(weight_type, input_type) if is_matrix else None
             sections.append(Section(name, {}, weight_type, matrix_format))
         sections[-1].tensor_shapes[tensor_name] = shape
     return sections

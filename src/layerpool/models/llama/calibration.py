@@ -16,7 +16,7 @@ from blake3 import blake3
 from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray
 from layerpool.models.llama.blobs import Section
-from layerpool.models.llama.config import LlamaConfig
+from layerpool.models.llama.config import ROUTER_TENSOR_SUFFIX, LlamaConfig
 from layerpool.models.llama.decoder import Decoder
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.weights import FloatArray
@@ -70,7 +70,6 @@ class Calibrator:
         output_factors = np.broadcast_to(value_factors[:, None], heads.shape).ravel()
         attention_factors = _compute_factors(mean_squares["query_key_value"])
         mlp_factors = _compute_factors(mean_squares["gate_up"])
-        down_factors = _compute_factors(mean_squares["down"])
         rescalings = {
             "input_layernorm.weight": Rescaling(np.reciprocal(attention_factors)),
             "self_attn.q_proj.weight": Rescaling(attention_factors),
@@ -79,10 +78,19 @@ class Calibrator:
             "self_attn.v_proj.bias": Rescaling(np.reciprocal(value_factors).ravel()),
             "self_attn.o_proj.weight": Rescaling(output_factors),
             "post_attention_layernorm.weight": Rescaling(np.reciprocal(mlp_factors)),
-            "mlp.gate_proj.weight": Rescaling(mlp_factors),
-            "mlp.up_proj.weight": Rescaling(mlp_factors, down_factors),
-            "mlp.down_proj.weight": Rescaling(down_factors),
         }
+        if config.expert_count:  # few tokens reach each expert, so its inner channels are unknown
+            names = (
+                ROUTER_TENSOR_SUFFIX,
+                "mlp.experts.gate_proj.weight",
+                "mlp.experts.up_proj.weight",
+            )
+            rescalings |= dict.fromkeys(names, Rescaling(mlp_factors))
+        else:
+            down_factors = _compute_factors(mean_squares["down"])
+            rescalings["mlp.gate_proj.weight"] = Rescaling(mlp_factors)
+            rescalings["mlp.up_proj.weight"] = Rescaling(mlp_factors, down_factors)
+            rescalings["mlp.down_proj.weight"] = Rescaling(down_factors)
         return {f"model.layers.{layer_index}.{key}": rescalings[key] for key in rescalings}
 
     def _measure_inputs(self, sections: dict[Section, ByteArray]) -> dict[str, FloatArray]:
@@ -98,7 +106,7 @@ class Calibrator:
         output, buffer = decoder.run_forward(self._hidden.view(np.uint8), layout, cache)
         self._hidden = output.view(np.float32)
         mean_squares = {}
-        for name, inputs in decoder.split_inputs(buffer).items():
+        for name, inputs in decoder.split_inputs(buffer, token_count).items():
             # The first token of a sequence has activations far larger than all others.
             rows = np.delete(inputs, slice(None, None, SEQUENCE_LENGTH), axis=0)
             mean_squares[name] = _sum_rows(rows * rows) / np.float32(len(rows))

@@ -8,15 +8,22 @@ import msgspec
 
 from layerpool.models.llama.weights import QUANTIZED_TYPES, WeightType
 
-FORMAT_VERSIONS = (1, 2)
+FORMAT_VERSIONS = (1, 2, 3)
 """A version defines the blob layout, the cache layout and the order of arithmetic operations.
 
-Version 2 only adds to version 1, and a model has the lowest version that can express it.
+Each version only adds to the one before, and a model has the lowest version that can express it.
 """
 
 MAX_HEAD_SIZE = 256
+MAX_EXPERT_COUNT = 4096
+ROUTER_TENSOR_SUFFIX = "mlp.gate.weight"
 
 InputType = Literal["F32", "BF16"]
+
+
+def is_quantizable(tensor_name: str, shape: tuple[int, ...]) -> bool:
+    """A router is small, and an error in its output selects another expert."""
+    return len(shape) > 1 and not tensor_name.endswith(ROUTER_TENSOR_SUFFIX)
 
 
 class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -28,7 +35,7 @@ class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     layer_count: int
     vocabulary_size: int
     hidden_size: int
-    intermediate_size: int
+    intermediate_size: int  # of one expert, if there are any
     query_head_count: int
     key_head_count: int
     head_size: int
@@ -37,13 +44,19 @@ class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     tensor_types: dict[str, WeightType] = {}  # the exceptions from `weight_type`, by tensor name
     has_projection_bias: bool = False  # of queries, keys and values
     has_head_norm: bool = False  # of each query head and key head, before RoPE
+    query_scale: float | None = None  # the square of YaRN's attention factor
+    expert_count: int = 0  # of each layer; 0 in a dense model
+    active_expert_count: int = 0  # that each token selects
+    normalizes_expert_shares: bool = False  # so that those of a token's experts add up to 1
 
     def get_tensor_type(self, tensor_name: str, shape: tuple[int, ...]) -> WeightType:
-        is_float32 = len(shape) == 1 and self.weight_type in QUANTIZED_TYPES
+        is_float32 = self.weight_type in QUANTIZED_TYPES and not is_quantizable(tensor_name, shape)
         return self.tensor_types.get(tensor_name, "F32" if is_float32 else self.weight_type)
 
     @property
     def min_format_version(self) -> int:
+        if self.expert_count or self.query_scale is not None:
+            return 3
         has_extension = self.tensor_types or self.has_projection_bias or self.has_head_norm
         return 2 if has_extension or self.weight_type not in ("BF16", "F16") else 1
 

@@ -21,8 +21,8 @@ from layerpool.models.llama.blobs import (
     list_sections,
 )
 from layerpool.models.llama.calibration import Calibrator, Rescaling, list_calibration_tokens
-from layerpool.models.llama.checkpoint import Checkpoint, Tensor
-from layerpool.models.llama.config import InputType, LlamaConfig
+from layerpool.models.llama.checkpoint import Checkpoint, Tensor, read_stacked_rows
+from layerpool.models.llama.config import InputType, LlamaConfig, is_quantizable
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, pack_panels
 from layerpool.models.llama.quantization import quantize_to_q4_k, quantize_to_q8_0
@@ -39,7 +39,8 @@ def select_config(
     """Check the checkpoint's tensors, and return its config with the weight types to store."""
     shapes = _check_tensors(checkpoint)
     types = {name: _select_type(name, checkpoint.tensors[name], quantization) for name in shapes}
-    matrix_types = Counter(types[name] for name, shape in shapes.items() if len(shape) == 2)
+    matrix_names = [name for name, shape in shapes.items() if is_quantizable(name, shape)]
+    matrix_types = Counter(types[name] for name in matrix_names)
     if input_type != "F32" and (input_type, set(matrix_types)) != ("BF16", {"BF16"}):
         raise ModelError(
             f"unsupported input_type {input_type!r} for {' and '.join(matrix_types)} weights"
@@ -48,12 +49,12 @@ def select_config(
     config = msgspec.structs.replace(
         checkpoint.config, weight_type=weight_type, input_type=input_type
     )
-    # The default type of a vector is float32 in a quantized model, and holds any vector exactly.
+    # The default type of any other tensor is float32 in a quantized model, and holds it exactly.
     tensor_types = {
         name: types[name]
         for name, shape in shapes.items()
         if types[name] != config.get_tensor_type(name, shape)
-        and (len(shape) == 2 or weight_type not in QUANTIZED_TYPES)
+        and (is_quantizable(name, shape) or weight_type not in QUANTIZED_TYPES)
     }
     config = msgspec.structs.replace(config, tensor_types=tensor_types)
     return msgspec.structs.replace(config, format_version=config.min_format_version)
@@ -78,7 +79,8 @@ def _check_tensors(checkpoint: Checkpoint) -> Shapes:
 
 
 def _select_type(name: str, tensor: Tensor, quantization: Quantization | None) -> WeightType:
-    if quantization is None or len(tensor.shape) == 1 or tensor.shape[1] % BLOCK_SIZE:
+    is_rounded = quantization is not None and is_quantizable(name, tensor.shape)
+    if not is_rounded or tensor.shape[-1] % BLOCK_SIZE:
         return tensor.weight_type
     if tensor.weight_type in ("Q4_0", "Q4_K"):
         return tensor.weight_type
@@ -111,8 +113,8 @@ class LayerConverter:
             section.weight_type != self._checkpoint.tensors[name].weight_type
             for layer_index in range(self._config.layer_count)
             for section in list_decoder_sections(self._config, layer_index)
-            if section.matrix_format is not None
-            for name in section.tensor_shapes
+            for name, shape in section.tensor_shapes.items()
+            if is_quantizable(name, shape)
         )
 
     def _create_calibrator(self) -> Calibrator:
@@ -122,10 +124,13 @@ class LayerConverter:
         return Calibrator(self._config, self._kernels, decode_rows(rows, table.weight_type))
 
     def _load_original_layer(self, layer_index: int) -> dict[Section, ByteArray]:
-        return {
-            section: np.concatenate(list(self._convert_section(section, {})))
-            for section in list_decoder_sections(self._original_config, layer_index)
-        }
+        sections = {}
+        for section in list_decoder_sections(self._original_config, layer_index):
+            sections[section], row = np.empty(section.stored_shape, np.uint8), 0
+            for chunk in self._convert_section(section, {}):
+                sections[section][row : row + len(chunk)] = chunk
+                row += len(chunk)
+        return sections
 
     def _convert_section(
         self, section: Section, rescalings: dict[str, Rescaling]
@@ -149,7 +154,7 @@ class LayerConverter:
         self, name: str, rows: range, section: Section, rescaling: Rescaling | None
     ) -> ByteArray:
         tensor = self._checkpoint.tensors[name]
-        data = self._checkpoint.read_rows(tensor, rows.start, rows.stop)
+        data = read_stacked_rows(self._checkpoint, tensor, rows)
         if tensor.weight_type == section.weight_type and rescaling is None:
             return data
         weights = decode_rows(data, tensor.weight_type)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import ctypes
 import sys
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,24 +12,40 @@ from numpy.typing import NDArray
 from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, YieldCallback
 from layerpool.models.llama.blobs import Section
+from layerpool.models.llama.buffers import PROJECTION_NAMES, create_buffer_layout
 from layerpool.models.llama.config import MAX_HEAD_SIZE, LlamaConfig
 from layerpool.models.llama.kernels import Kernels, get_address, read_address
 from layerpool.models.llama.matrices import NativeMatrix
 from layerpool.models.llama.weights import FloatArray, WeightType, decode_vectors
 
-PROJECTION_NAMES = ("query_key_value", "attention_output", "gate_up", "down")
+_EXPERT_SECTION_NAMES = ("router", "expert_gate", "expert_up", "expert_down")
 # The three biases are adjacent sections, so `query_bias` is the start of the projection's bias.
 _POINTER_NAMES = ("attention_norm", "mlp_norm", "query_bias", "query_norm", "key_norm")
 _VECTOR_NAMES = (*_POINTER_NAMES, "key_bias", "value_bias")
 _CACHE_LINE_VALUE_COUNT = 16  # native/checksum.h sums whole cache lines
 _MAX_PART_COUNT = 3
-_INDEX_BYTES = 8
+
+
+class _NativeExperts(ctypes.Structure):
+    _fields_ = (
+        *((name, NativeMatrix) for name in _EXPERT_SECTION_NAMES),
+        *((name, ctypes.c_int64) for name in ("active_count", "normalizes_shares")),
+    )
+
+
+class _NativeBatch(ctypes.Structure):
+    _fields_ = (
+        *((name, ctypes.c_void_p) for name in ("token_rows", "token_positions", "block_tables")),
+        *((name, ctypes.c_int64) for name in ("token_count", "table_width")),
+    )
 
 
 class _NativeDecoder(ctypes.Structure):
     _fields_ = (
         *((name, NativeMatrix * _MAX_PART_COUNT) for name in PROJECTION_NAMES),
-        *((name, ctypes.c_void_p) for name in (*_POINTER_NAMES, "frequencies", "vectors")),
+        ("experts", _NativeExperts),
+        *((name, ctypes.c_void_p) for name in (*_POINTER_NAMES, "frequencies", "query_scale")),
+        ("vectors", ctypes.c_void_p),
         ("vector_checksum", ctypes.c_uint64),
         ("vector_bytes", ctypes.c_int64),
         *((name, ctypes.c_int64) for name in ("query_head_count", "key_head_count", "head_size")),
@@ -38,25 +54,25 @@ class _NativeDecoder(ctypes.Structure):
 
 
 @lru_cache(maxsize=2)  # the layers of a job get the same layout, and one job may preempt another
-def _convert_layout(layout: BatchLayout) -> tuple[tuple[int, ...], NDArray[np.int32]]:
-    """Return the arguments of `run_decoder` from `token_rows` on, and an array that they need."""
+def _convert_layout(layout: BatchLayout) -> tuple[_NativeBatch, NDArray[np.int32]]:
+    """Return the native structure, and an array that it needs."""
     token_count = len(layout.token_rows)
     block_tables = np.ascontiguousarray(layout.block_tables)
     table_width = block_tables.shape[1]
-    arguments = (
+    batch = _NativeBatch(
         get_address(layout.token_rows, np.int64, token_count),
         get_address(layout.token_positions, np.int64, token_count),
         get_address(block_tables, np.int32, len(layout.token_counts), table_width),
         token_count,
         table_width,
     )
-    return arguments, block_tables
+    return batch, block_tables
 
 
 def _join_vectors(
     config: LlamaConfig, sections: dict[Section, CheckedRows]
 ) -> tuple[CheckedRows, dict[str, int]]:
-    """Return the norms, biases and RoPE frequencies as one row, and the pointers into it."""
+    """Return the norms, biases and RoPE constants as one row, and the pointers into it."""
     sources: list[tuple[CheckedRows, WeightType]] = []
     offsets, size_bytes = {}, 0
     for section, rows in sections.items():
@@ -65,12 +81,12 @@ def _join_vectors(
             if section.name in _POINTER_NAMES:
                 offsets[section.name] = size_bytes
             size_bytes += 4 * section.row_size
-    offsets["frequencies"], frequency_count = size_bytes, config.head_size // 2
-    frequencies = np.zeros((1, frequency_count + -frequency_count % _CACHE_LINE_VALUE_COUNT), "<f4")
-    frequencies[0, :frequency_count] = config.rope_frequencies
-    vectors = decode_vectors(
-        [*sources, (CheckedRows.trust_rows(frequencies.view(np.uint8)), "F32")]
-    )
+    values = [*config.rope_frequencies, config.query_scale or 0]
+    offsets["frequencies"] = size_bytes
+    if config.query_scale is not None:
+        offsets["query_scale"] = size_bytes + 4 * (len(values) - 1)
+    constants = np.array([values + [0] * (-len(values) % _CACHE_LINE_VALUE_COUNT)], "<f4")
+    vectors = decode_vectors([*sources, (CheckedRows.trust_rows(constants.view(np.uint8)), "F32")])
     address = vectors.data.ctypes.data
     return vectors, {name: address + offset for name, offset in offsets.items()}
 
@@ -82,7 +98,10 @@ class Decoder:
         head_size, query_head_count = config.head_size, config.query_head_count
         if head_size % 16 or head_size > MAX_HEAD_SIZE or query_head_count % config.key_head_count:
             raise ValueError(f"unsupported {head_size=} or {query_head_count=}")
+        if config.expert_count and not 0 < config.active_expert_count <= config.expert_count:
+            raise ValueError(f"unsupported {config.active_expert_count=}")
         self._kernels = kernels
+        self._get_buffer_layout = lru_cache(maxsize=8)(partial(create_buffer_layout, config))
         self._activation_bytes = config.activation_bytes
         self._cache_entry_bytes = config.cache_bytes_per_token
         self._sections = sections  # the native structure holds only addresses
@@ -97,13 +116,15 @@ class Decoder:
             vector_bytes=self._vectors.data.nbytes,
             **addresses,
         )
-        self._input_sizes, output_sizes = [], []
         for name in PROJECTION_NAMES:
             parts = [key.wrap_panels(data) for key, data in sections.items() if key.name == name]
             getattr(self._native, name)[: len(parts)] = [part.native for part in parts]
-            self._input_sizes.append(parts[0].depth)
-            output_sizes.append(sum(part.column_count for part in parts))
-        self._buffer_size = sum(self._input_sizes) + max(output_sizes)  # per token
+        experts = self._native.experts
+        experts.active_count = config.active_expert_count
+        experts.normalizes_shares = config.normalizes_expert_shares
+        for section, data in sections.items():
+            if section.name in _EXPERT_SECTION_NAMES:
+                setattr(experts, section.name, section.wrap_panels(data).native)
 
     def run_forward(
         self,
@@ -121,41 +142,35 @@ class Decoder:
         """
         if not cache.flags.writeable:
             raise ValueError("cache is read-only")
-        layout_arguments, _block_tables = _convert_layout(layout)
-        token_count = len(layout.token_rows)
-        shape = (token_count, self._activation_bytes)
+        batch, _block_tables = _convert_layout(layout)
+        shape = (len(layout.token_rows), self._activation_bytes)
         output = np.empty(shape, np.uint8)
-        chunk_size = max(min(token_count, max_buffer_bytes // (4 * self._buffer_size)), 1)
-        buffer = np.empty(chunk_size * self._buffer_size, np.float32)
-        rows_address, positions_address, tables_address, _, table_width = layout_arguments
-        input_address = get_address(activations, np.uint8, *shape)
-        for start in range(0, token_count, chunk_size):
-            arguments = (
-                ctypes.addressof(self._native),
-                input_address + start * self._activation_bytes,
-                read_address(output) + start * self._activation_bytes,
-                read_address(buffer),
-                get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
-                rows_address + start * _INDEX_BYTES,
-                positions_address + start * _INDEX_BYTES,
-                tables_address,
-                min(chunk_size, token_count - start),
-                len(cache) // BLOCK_TOKEN_COUNT,
-                table_width,
-            )
-            if yield_thread:
-                self._kernels.call_preemptible_kernel(
-                    "run_preemptible_decoder", yield_thread, *arguments
-                )
-            else:
-                self._kernels.call_kernel("run_decoder", *arguments)
+        buffer_layout = self._get_buffer_layout(shape[0], max_buffer_bytes)
+        buffer = np.empty(buffer_layout.size, np.float32)
+        arguments = (
+            ctypes.addressof(self._native),
+            ctypes.addressof(batch),
+            ctypes.addressof(buffer_layout),
+            read_address(buffer),
+            get_address(activations, np.uint8, *shape),
+            read_address(output),
+            get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
+            len(cache) // BLOCK_TOKEN_COUNT,
+        )
+        if yield_thread:
+            self._kernels.call_preemptible_kernel("run_preemptible_layer", yield_thread, *arguments)
+        else:
+            self._kernels.call_kernel("run_layer", *arguments)
         return output, buffer
 
-    def split_inputs(self, buffer: FloatArray) -> dict[str, FloatArray]:
-        """Return the `[token, depth]` inputs of each projection from `run_forward`'s buffer."""
-        token_count = len(buffer) // self._buffer_size
-        inputs = np.split(buffer, token_count * np.cumsum(self._input_sizes))[:-1]
+    def split_inputs(self, buffer: FloatArray, token_count: int) -> dict[str, FloatArray]:
+        """Return the `[token, depth]` inputs of each projection, after a pass of one chunk.
+
+        With experts, `gate_up` has the input of the router, and `down` has a depth of 0.
+        """
+        layout = self._get_buffer_layout(token_count, sys.maxsize)
+        offsets = [getattr(layout, name) for name in (*PROJECTION_NAMES[1:], "outputs")]
         return {
             name: values.reshape(token_count, -1)
-            for name, values in zip(PROJECTION_NAMES, inputs, strict=True)
+            for name, values in zip(PROJECTION_NAMES, np.split(buffer, offsets)[:-1], strict=True)
         }

@@ -13,7 +13,7 @@ import numpy as np
 from layerpool.models.files import ModelError, report_file_errors
 from layerpool.models.interface import ByteArray
 from layerpool.models.llama.blobs import EMBEDDING_TENSOR_NAME, HEAD_TENSOR_NAME, list_sections
-from layerpool.models.llama.checkpoint import Tensor
+from layerpool.models.llama.checkpoint import Tensor, stack_experts
 from layerpool.models.llama.gguf_tokenizer import build_tokenizer_files
 from layerpool.models.llama.quantization import quantize_to_q8_0
 from layerpool.models.llama.repository import GGUF_PART_PATTERN, Repository
@@ -21,9 +21,10 @@ from layerpool.models.llama.settings import create_config, list_end_token_ids, p
 from layerpool.models.llama.weights import BLOCK_SIZE, WeightType, encode_q4_k
 
 _ARCHITECTURES = {
-    "llama": gguf.MODEL_ARCH.LLAMA,  # Mistral too
+    "llama": gguf.MODEL_ARCH.LLAMA,  # Mistral and Mixtral too
     "qwen2": gguf.MODEL_ARCH.QWEN2,
     "qwen3": gguf.MODEL_ARCH.QWEN3,
+    "qwen3moe": gguf.MODEL_ARCH.QWEN3MOE,
 }
 _SETTING_KEYS = {  # the keys of config.json, by the GGUF key after the architecture's name
     "block_count": "num_hidden_layers",
@@ -33,7 +34,17 @@ _SETTING_KEYS = {  # the keys of config.json, by the GGUF key after the architec
     "attention.head_count": "num_attention_heads",
     "attention.layer_norm_rms_epsilon": "rms_norm_eps",
     "rope.freq_base": "rope_theta",
+    "expert_count": "num_local_experts",
+    "expert_used_count": "num_experts_per_tok",
+    "expert_feed_forward_length": "moe_intermediate_size",
 }
+_YARN_KEYS = {  # the same, for the keys after "rope.scaling."
+    "original_context_length": "original_max_position_embeddings",
+    "yarn_beta_fast": "beta_fast",
+    "yarn_beta_slow": "beta_slow",
+}
+_EXPERT_MODEL_TYPES = {"llama": "mixtral", "qwen3moe": "qwen3_moe"}
+_EXPERT_PATTERN = re.compile(r"blk\.([0-9]+)\.ffn_(gate|up|down)(?:_exps|(\.[0-9]+))\.weight")
 _EXACT_TYPES: dict[str, WeightType] = {name: name for name in get_args(WeightType)}
 _FREQUENCY_DIVISORS_NAME = "rope_freqs.weight"
 
@@ -74,7 +85,8 @@ class GgufCheckpoint:
             head_size = self.config.head_size
             halves, pair_indexes = np.divmod(indexes % head_size, head_size // 2)
             indexes = indexes - indexes % head_size + 2 * pair_indexes + halves
-        rows: ByteArray = np.atleast_2d(np.asarray(stored.data))[indexes].view(np.uint8)
+        data = np.asarray(stored.data)
+        rows: ByteArray = data.reshape(-1, data.shape[-1])[indexes].view(np.uint8)
         if stored.tensor_type.name == "Q4_K":
             return _widen_q4_k(rows)
         if stored.tensor_type.name == tensor.weight_type:
@@ -92,13 +104,21 @@ class GgufCheckpoint:
     def _translate_settings(self) -> dict[str, Any]:
         prefix = f"{self._architecture}."
         values = {k.removeprefix(prefix): v for k, v in self._metadata.items() if prefix in k}
-        if values.get("expert_count"):
-            raise ModelError(f"unsupported setting {prefix}expert_count={values['expert_count']}")
+        model_type = self._architecture
+        if values.get("expert_count") or model_type == "qwen3moe":
+            if model_type not in _EXPERT_MODEL_TYPES:
+                raise ModelError(
+                    f"unsupported setting {prefix}expert_count={values['expert_count']}"
+                )
+            model_type = _EXPERT_MODEL_TYPES[model_type]
+        else:
+            values = {key: value for key, value in values.items() if "expert" not in key}
         if (embedding := self._stored.get("token_embd.weight")) is None:
             raise ModelError("tensor token_embd.weight is missing")
         end_keys = [f"tokenizer.ggml.{name}_token_id" for name in ("eos", "eot", "eom")]
         document = {name: values[key] for key, name in _SETTING_KEYS.items() if key in values} | {
-            "model_type": self._architecture,
+            "model_type": model_type,
+            "norm_topk_prob": values.get("expert_weights_norm", True),
             "vocab_size": int(embedding.shape[-1]),
             "num_key_value_heads": values.get("attention.head_count_kv"),
             "head_dim": values.get("attention.key_length", values.get("rope.dimension_count")),
@@ -111,7 +131,10 @@ class GgufCheckpoint:
         factor = values.get("rope.scaling.factor", values.get("rope.scale_linear"))
         rope_type = values.get("rope.scaling.type", "linear" if factor else "none")
         if rope_type != "none":
-            document["rope_scaling"] = {"rope_type": rope_type, "factor": factor}
+            yarn_settings = _translate_yarn_settings(values) if rope_type == "yarn" else {}
+            document["rope_scaling"] = {"rope_type": rope_type, "factor": factor} | yarn_settings
+        if "expert_count" in values:  # the default of Mixtral's config.json is another
+            document.setdefault("rope_theta", 10000.0)
         return document
 
     def _list_tensors(self) -> dict[str, Tensor]:
@@ -127,9 +150,23 @@ class GgufCheckpoint:
         for name, stored in self._stored.items():
             weight_type = _EXACT_TYPES.get(stored.tensor_type.name, "Q8_0")
             shape = tuple(map(int, reversed(stored.shape)))
-            tensors[names.get(name, name)] = Tensor(name, shape, weight_type)
+            key = names.get(name, name)
+            if match := _EXPERT_PATTERN.fullmatch(name):  # older files have a tensor for each one
+                key = f"model.layers.{match[1]}.mlp.experts{match[3] or ''}.{match[2]}_proj.weight"
+            tensors[key] = Tensor(name, shape, weight_type)
         tensors.setdefault(HEAD_TENSOR_NAME, tensors[EMBEDDING_TENSOR_NAME])
-        return tensors
+        return stack_experts(tensors, self.config.expert_count)
+
+
+def _translate_yarn_settings(values: dict[str, Any]) -> dict[str, Any]:
+    settings = {}
+    for key, value in values.items():
+        name = key.removeprefix("rope.scaling.")
+        if name in _YARN_KEYS:
+            settings[_YARN_KEYS[name]] = value
+        elif name != key and name not in ("type", "factor", "finetuned"):
+            raise ModelError(f"unsupported setting {key}={value!r}")
+    return settings
 
 
 def _read_part(path: Path) -> tuple[dict[str, Any], list[gguf.ReaderTensor]]:

@@ -62,9 +62,9 @@ def _declare_functions(library: ctypes.CDLL) -> None:
     library.normalize_rows.argtypes = [pointer] * 4 + [integer] * 2 + [ctypes.c_float]
     library.gate_rows.argtypes = [pointer] * 3 + [integer] * 2
     library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 6
-    library.run_decoder.argtypes = [pointer] * 9 + [integer] * 3
-    library.run_preemptible_decoder.argtypes = [
-        *library.run_decoder.argtypes,
+    library.run_layer.argtypes = [pointer] * 8 + [integer]
+    library.run_preemptible_layer.argtypes = [
+        *library.run_layer.argtypes,
         _NativeCallback,
         integer,
     ]

@@ -14,7 +14,7 @@ def parse_config(manifest: ModelManifest) -> LlamaConfig:
     if version not in FORMAT_VERSIONS:
         raise ModelError(
             f"model {manifest.name} has llama format_version {version}; "
-            f"expected {' or '.join(map(str, FORMAT_VERSIONS))}. Import the checkpoint again."
+            f"expected {FORMAT_VERSIONS[0]} to {FORMAT_VERSIONS[-1]}. Import the checkpoint again."
         )
     try:
         return msgspec.convert(manifest.config, LlamaConfig)

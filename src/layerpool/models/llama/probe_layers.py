@@ -10,12 +10,12 @@ import numpy as np
 from layerpool.models.checksums import CheckedRows, RowRange
 from layerpool.models.files import ModelError
 from layerpool.models.interface import ModelManifest, ProbeLayers, YieldCallback
-from layerpool.models.llama.backend import generate_section
 from layerpool.models.llama.blobs import Section, list_decoder_sections, list_sections
-from layerpool.models.llama.config import LlamaConfig
+from layerpool.models.llama.config import MAX_EXPERT_COUNT, LlamaConfig
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.layer import LlamaLayer
 from layerpool.models.llama.manifest import parse_config
+from layerpool.models.llama.random_weights import generate_section
 
 WEIGHT_BUFFER_BYTES = 40 * 2**20  # above a desktop's last-level cache
 FILL_STEP_BYTES = 2 * 2**20
@@ -34,13 +34,13 @@ MAX_SIZES = {
 class _WeightBuffer:
     """Zeros that matrices take in turn, so that each is read from memory and not from a cache."""
 
-    def __init__(self, yield_thread: YieldCallback) -> None:
+    def __init__(self, size_bytes: int, yield_thread: YieldCallback) -> None:
         self._yield_thread = yield_thread
-        self._data = np.empty(WEIGHT_BUFFER_BYTES, np.uint8)
+        self._data = np.empty(size_bytes + 64, np.uint8)
         self._offset = -self._data.ctypes.data % 64
         self._start_offset = self._offset
         # Untouched pages would all map to one physical page.
-        for offset in range(0, WEIGHT_BUFFER_BYTES, FILL_STEP_BYTES):
+        for offset in range(0, len(self._data), FILL_STEP_BYTES):
             self._data[offset : offset + FILL_STEP_BYTES] = 0
             yield_thread()
 
@@ -50,12 +50,23 @@ class _WeightBuffer:
         if section.name == "router" or section.name.endswith("_norm"):
             return CheckedRows.trust_rows(generate_section(section))
         row_count, row_bytes = section.stored_shape
-        row_count = min(row_count, (WEIGHT_BUFFER_BYTES - self._start_offset) // row_bytes)
-        if self._offset + row_count * row_bytes > WEIGHT_BUFFER_BYTES:
+        row_count = min(row_count, (len(self._data) - self._start_offset) // row_bytes)
+        if section.name == "expert_up":  # it would read the panels that `expert_gate` has just read
+            row_count -= row_count // 3
+        if self._offset + row_count * row_bytes > len(self._data):
             self._offset = self._start_offset
         rows = RowRange(self._offset, row_count, row_bytes).get_rows(self._data)
         self._offset += rows.nbytes + -rows.nbytes % 64
         return CheckedRows(rows, np.zeros(row_count, np.uint64))
+
+
+def create_probe_layer(config: LlamaConfig, kernels: Kernels) -> LlamaLayer:
+    """Return a layer whose matrices share one buffer, and repeat its panels if necessary."""
+    sections = list_decoder_sections(config, config.layer_count // 2)
+    size_bytes = min(WEIGHT_BUFFER_BYTES, max(section.data_bytes for section in sections))
+    size_bytes = max(size_bytes, *(section.stored_shape[1] for section in sections))
+    buffer = _WeightBuffer(size_bytes, lambda: None)
+    return LlamaLayer(config, kernels, {s: buffer.create_rows(s) for s in sections})
 
 
 def create_probe_layers(
@@ -63,7 +74,7 @@ def create_probe_layers(
 ) -> ProbeLayers:
     config = parse_config(manifest)
     _check_sizes(config)
-    kernels, buffer = Kernels(thread_count), _WeightBuffer(yield_thread)
+    kernels, buffer = Kernels(thread_count), _WeightBuffer(WEIGHT_BUFFER_BYTES, yield_thread)
 
     def create_layer(config: LlamaConfig, sections: list[Section]) -> LlamaLayer:
         return LlamaLayer(config, kernels, {s: buffer.create_rows(s) for s in sections})
@@ -88,3 +99,5 @@ def _check_sizes(config: LlamaConfig) -> None:
     for name, max_size in MAX_SIZES.items():
         if not 0 < (size := getattr(config, name)) <= max_size:
             raise ModelError(f"{name} is {size}; expected 1 to {max_size}")
+    if not 0 <= config.expert_count <= MAX_EXPERT_COUNT:
+        raise ModelError(f"expert_count is {config.expert_count}; expected 0 to {MAX_EXPERT_COUNT}")

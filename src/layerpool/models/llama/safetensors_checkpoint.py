@@ -11,7 +11,7 @@ import numpy as np
 from layerpool.models.files import ModelError, report_file_errors
 from layerpool.models.interface import ByteArray
 from layerpool.models.llama.blobs import EMBEDDING_TENSOR_NAME, HEAD_TENSOR_NAME
-from layerpool.models.llama.checkpoint import Tensor
+from layerpool.models.llama.checkpoint import Tensor, stack_experts
 from layerpool.models.llama.repository import HubRepository, Repository
 from layerpool.models.llama.settings import create_config, list_end_token_ids, parse_settings
 from layerpool.models.llama.tokenizer_files import GENERATION_FILE_NAME, read_tokenizer_files
@@ -20,6 +20,7 @@ from layerpool.models.llama.weights import get_row_bytes
 _WEIGHTS_FILE_NAME = "model.safetensors"
 _INDEX_FILE_NAME = "model.safetensors.index.json"
 _HEADER_LENGTH_BYTES = 8
+_MIXTRAL_NAMES = {"block_sparse_moe": "mlp", "w1": "gate_proj", "w2": "down_proj", "w3": "up_proj"}
 
 
 class SafetensorsCheckpoint:
@@ -42,6 +43,7 @@ class SafetensorsCheckpoint:
                 # Older checkpoints store the RoPE frequencies, which follow from config.json.
                 if weight_map.get(name, file_name) == file_name and not name.endswith(".inv_freq"):
                     self._add_tensor(name, entry, file_name)
+        self.tensors = stack_experts(self.tensors, self.config.expert_count)
         if settings.tie_word_embeddings and EMBEDDING_TENSOR_NAME in self.tensors:
             self.tensors.setdefault(HEAD_TENSOR_NAME, self.tensors[EMBEDDING_TENSOR_NAME])
         self._files: dict[str, tuple[Path, int]] = {}  # the path, and the offset of the data
@@ -93,7 +95,8 @@ class SafetensorsCheckpoint:
             raise ModelError(
                 f"unsupported dtype {entry['dtype']} of tensor {name}; expected BF16, F16 or F32"
             )
-        self.tensors[name] = Tensor(name, tuple(entry["shape"]), entry["dtype"])
+        key = ".".join(_MIXTRAL_NAMES.get(part, part) for part in name.split("."))
+        self.tensors[key] = Tensor(name, tuple(entry["shape"]), entry["dtype"])
         self._locations[name] = file_name, entry["data_offsets"][0]
 
 

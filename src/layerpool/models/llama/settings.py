@@ -2,19 +2,24 @@
 
 from __future__ import annotations
 
-import math
-import struct
 from dataclasses import dataclass, field
-from decimal import Context, Decimal
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any
 
 import msgspec
 
 from layerpool.models.files import ModelError
-from layerpool.models.llama.config import FORMAT_VERSIONS, MAX_HEAD_SIZE, LlamaConfig
+from layerpool.models.llama.config import (
+    FORMAT_VERSIONS,
+    MAX_EXPERT_COUNT,
+    MAX_HEAD_SIZE,
+    LlamaConfig,
+)
+from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT
+from layerpool.models.llama.rope import RopeSettings
 
 _Count = Annotated[int, msgspec.Meta(gt=0, le=1 << 24)]
 _Dimension = Annotated[int, msgspec.Meta(gt=0, le=1 << 20, multiple_of=16)]
+_ExpertCount = Annotated[int, msgspec.Meta(gt=0, le=MAX_EXPERT_COUNT)]
 _Positive = Annotated[float, msgspec.Meta(gt=0)]
 
 # The only supported value of each setting, which is also its default.
@@ -27,6 +32,8 @@ _FIXED_SETTINGS = {
     "rope_interleaved": False,
     "auto_map": None,
     "is_causal": True,
+    "decoder_sparse_step": 1,
+    "mlp_only_layers": [],
 }
 
 
@@ -37,6 +44,7 @@ class Architecture:
     default_end_token_id: int | None = None
     has_projection_bias: bool = False
     has_head_norm: bool = False
+    has_experts: bool = False
 
 
 _QWEN_SETTINGS = {
@@ -44,6 +52,21 @@ _QWEN_SETTINGS = {
     "max_position_embeddings": 32768,
     "sliding_window": 4096,
     "use_sliding_window": False,
+}
+_MIXTRAL_SETTINGS = {
+    "num_key_value_heads": 8,
+    "max_position_embeddings": 131072,
+    "rms_norm_eps": 1e-5,
+    "rope_theta": 1e6,
+    "num_experts": 8,
+    "num_experts_per_tok": 2,
+}
+_QWEN_EXPERT_SETTINGS = _QWEN_SETTINGS | {
+    "num_key_value_heads": 4,
+    "num_experts": 128,
+    "num_experts_per_tok": 8,
+    "moe_intermediate_size": 768,
+    "intermediate_size": 6144,
 }
 ARCHITECTURES = {  # by model_type
     "llama": Architecture("LlamaForCausalLM", default_end_token_id=2),
@@ -56,17 +79,13 @@ ARCHITECTURES = {  # by model_type
     "qwen3": Architecture(
         "Qwen3ForCausalLM", _QWEN_SETTINGS | {"head_dim": 128}, has_head_norm=True
     ),
+    "mixtral": Architecture(
+        "MixtralForCausalLM", _MIXTRAL_SETTINGS, default_end_token_id=2, has_experts=True
+    ),
+    "qwen3_moe": Architecture(
+        "Qwen3MoeForCausalLM", _QWEN_EXPERT_SETTINGS, has_head_norm=True, has_experts=True
+    ),
 }
-
-
-class RopeSettings(msgspec.Struct, forbid_unknown_fields=True):
-    rope_theta: Annotated[float, msgspec.Meta(ge=1)]
-    rope_type: Literal["default", "linear", "llama3"] = "default"
-    partial_rotary_factor: Annotated[float, msgspec.Meta(ge=1, le=1)] = 1
-    factor: Annotated[float, msgspec.Meta(ge=1)] | None = None
-    low_freq_factor: _Positive | None = None
-    high_freq_factor: _Positive | None = None
-    original_max_position_embeddings: _Count | None = None
 
 
 class CheckpointSettings(msgspec.Struct):
@@ -94,9 +113,20 @@ class CheckpointSettings(msgspec.Struct):
     @property
     def max_context_tokens(self) -> int:
         """The kernels attend to the whole context, which is exact up to the window's length."""
-        if self.sliding_window and (self.use_sliding_window or self.model_type == "mistral"):
-            return min(self.max_position_embeddings, self.sliding_window)
-        return self.max_position_embeddings
+        rope, token_count = _parse_rope_settings(self), self.max_position_embeddings
+        token_count = max(token_count, rope.extended_token_count)
+        uses_window = self.use_sliding_window or self.model_type in ("mistral", "mixtral")
+        if self.sliding_window and uses_window:
+            return min(token_count, self.sliding_window)
+        return token_count
+
+
+class ExpertCheckpointSettings(CheckpointSettings, kw_only=True):
+    num_experts: _ExpertCount
+    num_local_experts: _ExpertCount | None = None  # has priority
+    num_experts_per_tok: _Count
+    moe_intermediate_size: _Dimension | None = None
+    norm_topk_prob: bool = False
 
 
 def parse_settings(document: dict[str, Any]) -> CheckpointSettings:
@@ -111,8 +141,9 @@ def parse_settings(document: dict[str, Any]) -> CheckpointSettings:
     for key, expected in _FIXED_SETTINGS.items():
         if document.get(key) not in (None, expected):
             raise ModelError(f"unsupported setting {key}={document[key]!r}; expected {expected!r}")
+    settings_type = ExpertCheckpointSettings if architecture.has_experts else CheckpointSettings
     try:
-        return msgspec.convert(architecture.default_settings | document, CheckpointSettings)
+        return msgspec.convert(architecture.default_settings | document, settings_type)
     except msgspec.ValidationError as error:
         raise ModelError(f"unsupported config.json: {error}") from error
 
@@ -147,7 +178,7 @@ def create_config(settings: CheckpointSettings) -> LlamaConfig:
         )
     rope = _parse_rope_settings(settings)
     architecture = ARCHITECTURES[settings.model_type]
-    return LlamaConfig(
+    config = LlamaConfig(
         format_version=FORMAT_VERSIONS[-1],
         weight_type="BF16",
         input_type="F32",
@@ -159,11 +190,35 @@ def create_config(settings: CheckpointSettings) -> LlamaConfig:
         key_head_count=key_head_count,
         head_size=head_size,
         normalization_epsilon=settings.rms_norm_eps,
-        rope_frequencies=tuple(
-            _compute_frequency(rope, index, head_size) for index in range(0, head_size, 2)
-        ),
+        rope_frequencies=rope.compute_frequencies(head_size),
+        query_scale=rope.compute_query_scale(),
         has_projection_bias=architecture.has_projection_bias,
         has_head_norm=architecture.has_head_norm,
+    )
+    if isinstance(settings, ExpertCheckpointSettings):
+        return _add_experts(config, settings)
+    return config
+
+
+def _add_experts(config: LlamaConfig, settings: ExpertCheckpointSettings) -> LlamaConfig:
+    is_mixtral = settings.model_type == "mixtral"
+    expert_count = settings.num_local_experts or settings.num_experts
+    if settings.num_experts_per_tok > expert_count:
+        raise ModelError(
+            f"num_experts_per_tok={settings.num_experts_per_tok} exceeds the {expert_count} experts"
+        )
+    size_key = "intermediate_size" if is_mixtral else "moe_intermediate_size"
+    for key in ("hidden_size", size_key):
+        if not (size := getattr(settings, key)) or size % PANEL_COLUMN_COUNT:
+            raise ModelError(
+                f"unsupported {key}={size}; experts need a multiple of {PANEL_COLUMN_COUNT}"
+            )
+    return msgspec.structs.replace(
+        config,
+        intermediate_size=getattr(settings, size_key),
+        expert_count=expert_count,
+        active_expert_count=settings.num_experts_per_tok,
+        normalizes_expert_shares=is_mixtral or settings.norm_topk_prob,
     )
 
 
@@ -171,37 +226,16 @@ def _parse_rope_settings(settings: CheckpointSettings) -> RopeSettings:
     values = dict(settings.rope_scaling or settings.rope_parameters or {})
     values.setdefault("rope_type", values.pop("type", "default"))
     values.setdefault("rope_theta", settings.rope_theta)
-    if values["rope_type"] == "llama3":
+    if values["rope_type"] in ("llama3", "yarn"):
         # As in transformers, the top-level value has priority over that in the RoPE settings.
         values["original_max_position_embeddings"] = (
             settings.original_max_position_embeddings
             or values.get("original_max_position_embeddings", settings.max_position_embeddings)
         )
     try:
-        return msgspec.convert(values, RopeSettings)
+        rope = msgspec.convert(values, RopeSettings)
     except msgspec.ValidationError as error:
         raise ModelError(f"unsupported RoPE settings {values}: {error}") from error
-
-
-def _compute_frequency(rope: RopeSettings, index: int, head_size: int) -> float:
-    # Decimal arithmetic gives the same digits on every system, unlike libm's pow.
-    context = Context(prec=40)
-    frequency = float(context.power(Decimal(rope.rope_theta), context.divide(-index, head_size)))
-    if rope.rope_type != "default":
-        if rope.factor is None:
-            raise ModelError(f"rope_type {rope.rope_type!r} requires factor")
-        share = _compute_unscaled_share(rope, frequency) if rope.rope_type == "llama3" else 0
-        frequency = share * frequency + (1 - share) * frequency / rope.factor
-    return float(struct.unpack("f", struct.pack("f", frequency))[0])
-
-
-def _compute_unscaled_share(rope: RopeSettings, frequency: float) -> float:
-    """Interpolate by the number of full rotations within the original context length."""
-    low, high = rope.low_freq_factor, rope.high_freq_factor
-    if rope.original_max_position_embeddings is None or low is None or high is None or low >= high:
-        raise ModelError(
-            "rope_type 'llama3' requires original_max_position_embeddings "
-            "and low_freq_factor < high_freq_factor"
-        )
-    rotation_count = rope.original_max_position_embeddings * frequency / math.tau
-    return min(1.0, max(0.0, (rotation_count - low) / (high - low)))
+    if rope.rope_type == "yarn" and rope.factor is None and rope.original_max_position_embeddings:
+        rope.factor = settings.max_position_embeddings / rope.original_max_position_embeddings
+    return rope

@@ -10,10 +10,12 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from statistics import median
 
+from layerpool.planner.estimation.layer_costs import linearize_cost
 from layerpool.protocol.measurements import LayerCost, StageSample
 
 AVERAGE_BLOCK_COUNT = 90
 LOAD_DECAY = 1 - 1 / 30  # for each block: the pool's mix of sizes is that of about 30 s
+MIN_BATCH_COUNT = 1e-100  # a smaller decayed count is about to underflow
 
 
 def get_size_class(token_count: int) -> int:
@@ -59,6 +61,8 @@ class _Load:
     def predict_parts_s(self, cost: LayerCost) -> tuple[float, float]:
         """Return the fixed and the variable time."""
         fixed_s = cost.batch_s * self.batch_count
+        if cost.expert_s and self.batch_count:
+            fixed_s += cost.predict_expert_s(self.token_count / self.batch_count) * self.batch_count
         return fixed_s, cost.token_s * self.token_count + cost.context_s * self.attended_token_count
 
 
@@ -101,12 +105,21 @@ class BatchMix:
             sum(weight * ratio for weight, ratio in terms) / total_weight if total_weight else None
         )
 
+    def _list_sizes(self, cost: LayerCost) -> list[tuple[float, float]]:
+        """Return the mean token count and the time of each size class."""
+        return [
+            (load.token_count / load.batch_count, sum(load.predict_parts_s(cost)))
+            for load in self._loads.values()
+            if load.batch_count > MIN_BATCH_COUNT
+        ]
+
     def correct_cost(self, cost: LayerCost) -> LayerCost:
         """Scale the fixed and the variable part of `cost`, to fit the typical ratios.
 
         Least squares of the relative error. A weak term for equal factors keeps the fit defined
         while all microbatches have one size.
         """
+        cost = linearize_cost(cost, self._list_sizes(cost))
         rows = []  # the time at `cost`, its fixed share, and the typical ratio
         for size_class, ratio in self.typical_ratios.items():
             fixed_s, variable_s = self._loads[size_class].predict_parts_s(cost)

@@ -272,6 +272,8 @@ class Estimator:
                 max(median(shape.batch_s for shape in shapes), 0.01),
                 max(median(shape.token_s for shape in shapes), 0.0),
                 max(median(shape.context_s for shape in shapes), 0.0),
+                median(shape.expert_s for shape in shapes),
+                cost.active_expert_ratio,
             )
         )
         self._update_estimates()

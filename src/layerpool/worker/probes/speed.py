@@ -7,8 +7,14 @@ import statistics
 import numpy as np
 
 from layerpool.environment import get_thread_time_s, get_time_s
-from layerpool.models.interface import BLOCK_TOKEN_COUNT, Backend, BatchLayout, ModelManifest
-from layerpool.protocol.measurements import LayerCost, ProbeResult
+from layerpool.models.interface import (
+    BLOCK_TOKEN_COUNT,
+    Backend,
+    BatchLayout,
+    ByteArray,
+    ModelManifest,
+)
+from layerpool.protocol.measurements import LayerCost, ProbeResult, predict_selected_ratio
 
 PROBE_DURATION_S = 0.5
 MAX_CLOCK_ERROR_S = 0.001
@@ -18,6 +24,9 @@ PROBE_CONTEXT_TOKENS = 2048
 
 class SpeedProbe:
     """Times three batch shapes that separate the per-batch, per-token and per-context cost.
+
+    With experts, all rows of these are equal and select the same ones. A fourth batch has distinct
+    rows, and separates the cost of reading experts.
 
     The thread has work throughout a probe, so its CPU time over the elapsed time is the share
     that it can sustain. Short bursts alone would run at full speed under any quota.
@@ -30,6 +39,10 @@ class SpeedProbe:
             _create_probe_layout(PROBE_ROW_COUNT, 2, 0),
             _create_probe_layout(PROBE_ROW_COUNT, 2, position),
         ]
+        self._active_expert_ratio = manifest.active_expert_ratio
+        if 0 < self._active_expert_ratio < 1:
+            self._layouts.append(self._layouts[1])
+        self._generator = np.random.default_rng(0)
         self._layer = backend.create_probe_layer()
         self._activations = np.zeros((2 * PROBE_ROW_COUNT, manifest.activation_bytes), np.uint8)
         slot_count = PROBE_ROW_COUNT * BLOCK_TOKEN_COUNT
@@ -44,24 +57,45 @@ class SpeedProbe:
 
     def run_step(self, probe_index: int) -> ProbeResult | None:
         """Run one batch, and return the result if it was the last."""
-        layout = self._layouts[len(self._cpu_durations_s) % 3]
+        layout_count = len(self._layouts)
+        index = len(self._cpu_durations_s) % layout_count
+        activations = self._create_activations(index)
         start_s, start_cpu_s = get_time_s(), get_thread_time_s()
-        self._layer.forward(self._activations[: len(layout.token_rows)], layout, self._cache)
+        self._layer.forward(activations, self._layouts[index], self._cache)
         self._cpu_durations_s.append(get_thread_time_s() - start_cpu_s)
         self._elapsed_durations_s.append(get_time_s() - start_s)
-        if not self.has_expired or len(self._cpu_durations_s) < 3:
+        if not self.has_expired or len(self._cpu_durations_s) < layout_count:
             return None
         share = (get_thread_time_s() - self._start_cpu_s) / (get_time_s() - self._start_s)
         durations_s = select_durations(self._cpu_durations_s, self._elapsed_durations_s)
-        single_s, wide_s, deep_s = (statistics.median(durations_s[i::3]) for i in range(3))
-        token_s = max(wide_s - single_s, 1e-6) / (2 * PROBE_ROW_COUNT - 1)
-        context_s = max(deep_s - wide_s, 0.0) / self._layouts[2].attended_token_count
-        cost = LayerCost(max(single_s - token_s, 1e-6), token_s, context_s)
+        medians_s = (statistics.median(durations_s[i::layout_count]) for i in range(layout_count))
+        cost = self._solve_cost(*medians_s)
         return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
 
     def run_untimed_step(self) -> None:
         """Run the smallest batch, so that the thread has work while the timed steps are paused."""
         self._layer.forward(self._activations[:1], self._layouts[0], self._cache)
+
+    def _create_activations(self, layout_index: int) -> ByteArray:
+        """New values in each step select other experts, which are not in the processor's cache."""
+        activations = self._activations[: len(self._layouts[layout_index].token_rows)]
+        if self._active_expert_ratio:
+            values = activations.view(np.float32)
+            row_count = len(values) if layout_index == 3 else 1
+            values[:] = self._generator.random((row_count, values.shape[1]), np.float32) - 0.5
+        return activations
+
+    def _solve_cost(
+        self, single_s: float, wide_s: float, deep_s: float, distinct_s: float | None = None
+    ) -> LayerCost:
+        token_s = max(wide_s - single_s, 1e-6) / (2 * PROBE_ROW_COUNT - 1)
+        context_s = max(deep_s - wide_s, 0.0) / self._layouts[2].attended_token_count
+        ratio, expert_s = self._active_expert_ratio, 0.0
+        if distinct_s is not None:
+            further_ratio = predict_selected_ratio(ratio, 2 * PROBE_ROW_COUNT) - ratio
+            expert_s = max(distinct_s - wide_s, 0.0) / further_ratio
+        batch_s = max(single_s - token_s - ratio * expert_s, 1e-6)
+        return LayerCost(batch_s, token_s, context_s, expert_s, ratio)
 
 
 def select_durations(cpu_durations_s: list[float], elapsed_durations_s: list[float]) -> list[float]:

@@ -44,6 +44,7 @@ typedef struct {
 
 typedef struct {
     const float *input;      /* [row, depth] */
+    const int32_t *input_rows; /* [row]: indexes into input, or NULL */
     const uint8_t *panels;   /* [stored panel, bytes of a panel] */
     const uint64_t *checksums; /* [stored panel] */
     _Atomic bool *is_corrupt;  /* set if a panel fails its checksum */
@@ -52,7 +53,7 @@ typedef struct {
     float *packed_input;     /* [depth block][tile][depth index][row of the tile] */
     float *scratch;          /* [thread, MULTIPLY_SCRATCH_SIZE] */
     PanelRange *ranges;      /* [range_count]; only with one tile */
-    int64_t row_count, column_count, row_stride, depth, panel_count, stored_panel_count;
+    int64_t row_count, column_count, row_stride, depth, first_panel, panel_count, stored_panel_count;
     int64_t tile_count, row_block_count, task_panel_count, range_count;
     MatrixFormat format;
 } MultiplyJob;
@@ -87,6 +88,7 @@ typedef struct {
     TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
         fit_blocks;
     uint64_t (*compute_checksum)(const void *address, int64_t size_bytes);
+    void (*apply_softmax)(float *scores, int64_t count, float scale);
 } InstructionSet;
 
 extern const InstructionSet portable_instruction_set, neon_instruction_set, avx2_instruction_set,

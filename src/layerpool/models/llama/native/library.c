@@ -1,4 +1,4 @@
-/* Divides each primitive into tasks. */
+/* The context, and the division of each primitive but multiplication into tasks. */
 #include "library.h"
 
 #include <stdlib.h>
@@ -7,9 +7,8 @@
 #define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
 #define TASK_TOKEN_COUNT 16      /* of attention */
 #define TASK_QUERY_COUNT 16      /* of attention, unless one key-value head has more */
-#define MAX_PREEMPTIBLE_TASK_DEPTH 8192 /* of multiplication, summed over a task's panels */
 
-static void *reserve_workspace(Context *context, size_t size_bytes) {
+void *reserve_workspace(Context *context, size_t size_bytes) {
     Workspace *workspace = &context->workspace;
     if (size_bytes > workspace->size_bytes) {
         free(workspace->memory);
@@ -66,57 +65,6 @@ EXPORT void destroy_context(Context *context) {
     free(context->workspace.memory);
     free(context->nested_workspace.memory);
     free(context);
-}
-
-EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix *matrix,
-                              const float *addend, float *output, int64_t row_count,
-                              int64_t row_stride) {
-    if (!row_count) return STATUS_OK;
-    int64_t column_count = matrix->column_count, depth = matrix->depth, format = matrix->format;
-    int64_t scratch_size = context->thread_count * MULTIPLY_SCRATCH_SIZE;
-    PanelRange *ranges =
-        reserve_workspace(context, context->thread_count * sizeof(PanelRange) +
-                                       (scratch_size + row_count * depth) * sizeof(float));
-    if (!ranges) return STATUS_OUT_OF_MEMORY;
-    float *scratch = (float *)(ranges + context->thread_count);
-    int64_t tile_row_count = is_quantized(format)
-                                 ? context->instruction_set->quantized_tile_row_count
-                                 : context->instruction_set->tile_row_count;
-    _Atomic bool is_corrupt = false;
-    MultiplyJob job = {
-        .input = input, .panels = matrix->panels, .addend = addend, .output = output,
-        .checksums = matrix->checksums, .is_corrupt = &is_corrupt,
-        .packed_input = scratch + scratch_size, .scratch = scratch, .ranges = ranges,
-        .row_count = row_count, .column_count = column_count, .depth = depth,
-        .row_stride = row_stride,
-        .panel_count = divide_rounding_up(column_count, PANEL_COLUMN_COUNT),
-        .stored_panel_count = matrix->stored_panel_count, .format = format,
-        .tile_count = divide_rounding_up(row_count, tile_row_count),
-    };
-    job.row_block_count = divide_rounding_up(job.tile_count, MAX_TASK_ROW_COUNT / tile_row_count);
-    /* At least four tasks a thread where possible, to balance the load. */
-    job.task_panel_count = get_minimum(
-        MAX_TASK_PANEL_COUNT,
-        get_maximum(1, job.panel_count * job.row_block_count / (4 * context->thread_count)));
-    bool is_preemptible = context->preemption.yield_thread != NULL;
-    if (is_preemptible && job.tile_count == 1)
-        job.task_panel_count = 1; /* one tile prefetches in address order */
-    else if (is_preemptible)
-        job.task_panel_count =
-            get_minimum(job.task_panel_count, get_maximum(1, MAX_PREEMPTIBLE_TASK_DEPTH / depth));
-    int64_t task_count =
-        job.row_block_count * divide_rounding_up(job.panel_count, job.task_panel_count);
-    if (job.tile_count == 1 && !is_preemptible) { /* these tasks last until the matrix's end */
-        task_count = job.range_count = get_minimum(context->thread_count, job.panel_count);
-        for (int64_t index = 0; index < task_count; index++) {
-            ranges[index].next = index * job.panel_count / task_count;
-            ranges[index].end = (index + 1) * job.panel_count / task_count;
-        }
-    }
-    run_preemptible_tasks(context, context->instruction_set->pack_input, &job,
-                          job.tile_count * divide_rounding_up(depth, DEPTH_BLOCK_SIZE));
-    run_preemptible_tasks(context, context->instruction_set->multiply_panels, &job, task_count);
-    return is_corrupt ? STATUS_CORRUPT_WEIGHTS : STATUS_OK;
 }
 
 static Status run_row_job(Context *context, TaskFunction function, RowJob job) {

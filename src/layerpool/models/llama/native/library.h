@@ -14,6 +14,12 @@
 
 typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK, STATUS_CORRUPT_WEIGHTS } Status;
 
+#define RETURN_IF_FAILED(call)                             \
+    do {                                                   \
+        Status call_status = (call);                       \
+        if (call_status != STATUS_OK) return call_status;  \
+    } while (0)
+
 typedef struct {
     void *memory;
     size_t size_bytes;
@@ -42,6 +48,19 @@ typedef struct {
     int64_t column_count, depth, stored_panel_count, format;
 } Matrix;
 
+/* addend + input * matrix, for column_count columns from first_column on, which starts a panel. */
+typedef struct {
+    const float *input;
+    const int32_t *input_rows; /* [row_count]: indexes into input; NULL selects the first rows */
+    const Matrix *matrix;
+    const float *addend;
+    float *output;
+    int64_t first_column, column_count, row_count, row_stride;
+} Multiplication;
+
+/* Returns NULL on failure. The next call invalidates the result. */
+void *reserve_workspace(Context *context, size_t size_bytes);
+
 /* As run_tasks, but calls the context's yield_thread between tasks, once in each interval. */
 void run_preemptible_tasks(Context *context, TaskFunction function, const void *job,
                            int64_t task_count);
@@ -51,6 +70,9 @@ void run_preemptible_tasks(Context *context, TaskFunction function, const void *
 EXPORT Status multiply_matrix(Context *context, const float *input, const Matrix *matrix,
                               const float *addend, float *output, int64_t row_count,
                               int64_t row_stride);
+
+/* Runs all items as one parallel loop. Each has at least one row. */
+Status multiply_matrices(Context *context, const Multiplication *items, int64_t item_count);
 
 EXPORT Status normalize_rows(Context *context, const float *input, const float *scale,
                              float *output, int64_t row_count, int64_t column_count, float epsilon);

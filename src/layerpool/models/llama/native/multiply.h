@@ -74,7 +74,8 @@ static void pack_input(const void *argument, int64_t task_index, int thread_inde
     int64_t row_count = get_tile_start(job, tile + 1) - first_row;
     float *packed = job->packed_input + start * job->row_count + first_row * depth;
     for (int64_t row = 0; row < row_count; row++) {
-        const float *input = job->input + (first_row + row) * job->depth + start;
+        int64_t input_row = job->input_rows ? job->input_rows[first_row + row] : first_row + row;
+        const float *input = job->input + input_row * job->depth + start;
         if (is_quantized(job->format))
             for (int64_t block = 0; block < depth / QUANTIZATION_BLOCK_SIZE; block++)
                 quantize_input_block(input + block * QUANTIZATION_BLOCK_SIZE, job->format,
@@ -186,8 +187,12 @@ static __attribute__((noinline)) void dispatch_quantized_tile(Tile tile, int64_t
 }
 
 /* Only a probe layer stores fewer panels than it multiplies. */
+INLINE int64_t get_stored_panel(const MultiplyJob *job, int64_t panel) {
+    return (job->first_panel + panel) % job->stored_panel_count;
+}
+
 INLINE const uint8_t *get_weights(const MultiplyJob *job, int64_t panel, int64_t start) {
-    return job->panels + panel % job->stored_panel_count * get_panel_bytes(job->format, job->depth) +
+    return job->panels + get_stored_panel(job, panel) * get_panel_bytes(job->format, job->depth) +
            get_panel_bytes(job->format, start);
 }
 
@@ -247,7 +252,7 @@ static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_
                                      sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
         }
     for (int64_t panel = first_panel; panel < end_panel; panel++)
-        if (checksums[panel - first_panel] != job->checksums[panel % job->stored_panel_count])
+        if (checksums[panel - first_panel] != job->checksums[get_stored_panel(job, panel)])
             *job->is_corrupt = true;
 
     for (int64_t row = 0; row < row_count; row++)
@@ -262,18 +267,20 @@ static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_
         }
 }
 
-/* With several tiles, which reuse their inputs across panels, one task computes task_panel_count
- * panels for one block of rows. So does each task of a preemptible call.
+/* One task computes task_panel_count panels for one block of rows. Several tiles reuse their inputs
+ * across those panels. One tile is limited by memory, and reads them in address order.
  *
- * One tile is limited by memory. Each thread then reads its own range of panels in address order,
- * so that its prefetches are never wasted, and afterwards takes panels from the other ranges. */
+ * With ranges, each thread reads its own range of panels, so that its prefetches are never wasted,
+ * and afterwards takes panels from the other ranges. */
 static void multiply_panels(const void *argument, int64_t task_index, int thread_index) {
     const MultiplyJob *job = argument;
     float *sums = job->scratch + thread_index * MULTIPLY_SCRATCH_SIZE;
     if (!job->range_count) {
         int64_t first_panel = task_index / job->row_block_count * job->task_panel_count;
-        multiply_row_block(job, task_index % job->row_block_count, first_panel,
-                           get_minimum(job->task_panel_count, job->panel_count - first_panel), sums);
+        int64_t end_panel = get_minimum(first_panel + job->task_panel_count, job->panel_count);
+        int64_t step = job->tile_count == 1 ? 1 : end_panel - first_panel;
+        for (int64_t panel = first_panel; panel < end_panel; panel += step)
+            multiply_row_block(job, task_index % job->row_block_count, panel, step, sums);
         return;
     }
     for (int64_t offset = 0; offset < job->range_count; offset++) {

@@ -17,4 +17,5 @@
 const InstructionSet INSTRUCTION_SET = {
     TILE_ROW_COUNT, QUANTIZED_TILE_ROW_COUNT, pack_input,    multiply_panels, normalize_rows,
     gate_rows,      store_token,              attend_tokens, fit_blocks,      compute_checksum,
+    apply_softmax,
 };
