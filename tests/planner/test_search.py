@@ -12,7 +12,7 @@ from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replanning import Replanner, run_step_without_limit
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
 from layerpool.planner.search import _draw_neighbours
-from layerpool.planner.starts import repair_plan, vacate_throttled_nodes
+from layerpool.planner.starts import repair_plan, vacate_slow_nodes
 from layerpool.planner.target import Mode, Target
 from layerpool.protocol.plans import create_stages
 from tests.planner.pools import Pool
@@ -108,7 +108,7 @@ def test_decode_layers_of_throttled_nodes_go_to_the_least_loaded_standbys(
     speeds, throttled_indexes, expected_owners
 ):
     snapshot = create_throttled_snapshot(speeds, [0, 0, 0, 0, 1, 1], throttled_indexes)
-    assert vacate_throttled_nodes(snapshot).tolist() == [expected_owners, [0] * 6]
+    assert vacate_slow_nodes(snapshot).tolist() == [expected_owners, [0] * 6]
     assert snapshot.plan[0].tolist() == [0, 0, 0, 0, 1, 1]
 
 
@@ -119,13 +119,13 @@ def test_a_throttled_node_keeps_the_layers_that_have_no_ready_standby():
     snapshot = replace_nodes(
         snapshot, ["node-01"], loaded_layers=frozenset({1, 2, 3}), cache_backlogs=backlogs
     )
-    assert vacate_throttled_nodes(snapshot)[0].tolist() == [0, 0, 0, 1]
+    assert vacate_slow_nodes(snapshot)[0].tolist() == [0, 0, 0, 1]
 
 
 def test_a_leaving_node_gets_no_layer_of_a_throttled_node():
     snapshot = create_throttled_snapshot([1, 1, 0.1], [0] * 4)
     snapshot = replace(snapshot, is_usable=np.array([True, False, True]))
-    assert vacate_throttled_nodes(snapshot)[0].tolist() == [2] * 4
+    assert vacate_slow_nodes(snapshot)[0].tolist() == [2] * 4
 
 
 def test_only_the_decode_route_waits_for_the_cache():

@@ -65,6 +65,8 @@ class PlannedPipeline:
             nodes=names,
             node_factors=costs.node_factors,
             link_rates=np.array([self._network.get_link_rate(name) for name in names]),
+            has_slow_port=np.array([self._network.has_slow_port(name) for name in names]),
+            topology=self._network.get_topology(names),
             is_degraded=np.zeros(len(names), np.bool_),
             round_trip_s=self._network.round_trip_s,
             standby_count=int(self._standby_mode == "warm" and len(names) > 1),

@@ -18,6 +18,7 @@ from layerpool.models.interface import YIELD_INTERVAL_S, ModelManifest
 from layerpool.planner.estimation.load import Load
 from layerpool.planner.interface import PipelineTiming, Routes
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.topology import Topology
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import create_stages
 
@@ -37,6 +38,7 @@ class Prediction(NamedTuple):
     busy_s: FloatArray  # `[route, node, plan]`: of one cycle
     link_s: FloatArray  # `[outgoing or incoming, node, plan]`: without what standbys receive
     hop_overhead_s: FloatArray  # the decode route's latency in hops and behind prompt chunks
+    uplink_s: FloatArray  # `[outgoing or incoming, switch, plan]`: with standbys on one switch
 
 
 class NodeSums:
@@ -69,6 +71,8 @@ class CostModel:
     nodes: list[str]  # in the order of the arrays
     node_factors: FloatArray
     link_rates: FloatArray
+    has_slow_port: BoolArray
+    topology: Topology
     is_degraded: BoolArray
     round_trip_s: float
     standby_count: int  # that receive each cache entry
@@ -91,6 +95,12 @@ class CostModel:
     def entry_s(self) -> FloatArray:
         """By node: the time of its link for one layer's generated cache entries of one cycle."""
         return self.load.stream_count * self.manifest.cache_bytes_per_token / self.link_rates
+
+    @cached_property
+    def push_bytes(self) -> float:
+        """That a standby of one layer receives in one cycle, from the owners on both routes."""
+        token_count = self.load.stream_count * (1 + self.load.prompt_ratio)
+        return token_count * self.manifest.cache_bytes_per_token
 
     @cached_property
     def hop_overhead_s(self) -> float:
@@ -161,7 +171,9 @@ class CostModel:
         step_s = work[0] * max(self.cost.batch_s, 1e-9)
         prompt_s = work[1] * (self.prompt_token_s * prompt_count)
         busy_s = work[0] * (self.token_s * decode_count) + prompt_s
-        serial_s = (work[0] * self.token_s + hop_s[0]).sum(axis=0) * decode_count
+        # The hop that leaves a slow port is as slow as the one that enters it.
+        hops_s = hop_s[0] * (1 + self.has_slow_port[:, None])
+        serial_s = (work[0] * self.token_s + hops_s).sum(axis=0) * decode_count
         # A decode waits until the prompt chunk that it finds running yields the thread.
         blocking_s = YIELD_INTERVAL_S / 2 * (prompt_s > 0)
         overhead_s = ((self.hop_overhead_s + blocking_s) * stage_counts[0]).sum(axis=0)
@@ -169,6 +181,8 @@ class CostModel:
         cycles_s = (busy_s + fixed_s + np.sqrt((busy_s - fixed_s) ** 2 + 4 * step_s * serial_s)) / 2
         cycles_s = np.maximum(cycles_s, link_s.max(axis=0) / parameters.link_share)
         cycles_s = np.maximum(cycles_s, step_s + busy_s)  # m is at least 1
+        uplink_s = self._predict_uplink_s(plans, token_shares * [[decode_count], [prompt_count]])
+        cycles_s = np.concatenate([cycles_s, uplink_s.max(axis=0)])
         longest_s = np.maximum(cycles_s.max(axis=0), fixed_s + serial_s / stream_count)
 
         # With jitter, each nearly saturated node is the slowest at times.
@@ -183,6 +197,7 @@ class CostModel:
         totals_s += prompt_s.max(axis=0) * min(parameters.queued_prompt_count / stream_count, 1.0)
         prices = (parameters.decode_stage_price, parameters.prompt_stage_price * has_prompt_route)
         totals_s *= 1 + np.dot(prices, stage_counts.sum(axis=1))
+        totals_s += parameters.uplink_price * (uplink_s.max(axis=0) ** 2).sum(axis=0) / longest_s
 
         microbatch_counts = np.maximum(serial_s / (longest_s - fixed_s), 1)
         return Prediction(
@@ -191,7 +206,18 @@ class CostModel:
             np.array([microbatch_counts * step_s + busy_s - prompt_s, prompt_s]),
             link_s,
             overhead_s,
+            uplink_s,
         )
+
+    def _predict_uplink_s(self, plans: IntArray, token_counts: FloatArray) -> FloatArray:
+        """`token_counts` are those of one cycle, by `[route, layer]`."""
+        topology, manifest = self.topology, self.manifest
+        if not topology.has_uplinks:
+            return np.zeros((2, 1, len(plans)))
+        hop_bytes = token_counts[:, 1:] * manifest.activation_bytes
+        entry_bytes = token_counts[1] * manifest.cache_bytes_per_token * (1 + self.standby_count)
+        hop_s = topology.sum_uplink_s(plans[..., :-1], plans[..., 1:], hop_bytes)
+        return hop_s + topology.sum_uplink_s(plans[:, 1], plans[:, 0], entry_bytes)
 
     def _predict_collision_ratios(self, work: FloatArray, stage_counts: FloatArray) -> FloatArray:
         """Microbatches at different stages of one node delay each other, although it has idle time.

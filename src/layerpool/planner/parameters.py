@@ -21,6 +21,7 @@ class PlannerParameters:
     decode_stage_price: float = 0.0035  # since copies and jitter lengthen each hop
     prompt_stage_price: float = 0.001  # since each stage costs CPU time, and delays first tokens
     link_share: float = 0.7  # of a link's measured rate that traffic can use
+    uplink_price: float = 0.05  # of an uplink's squared load, since copies and failovers need it
 
     # The cost of reaching a plan.
     horizon_s: float = 800.0  # for which a plan is expected to stay the best

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from collections.abc import Collection, Mapping
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -44,6 +45,15 @@ MAX_IDLE_COPY_S = 3.0  # after which the links of a vacating plan's copies are t
 EXCHANGE_REASON = "Desktops with full memory exchanged layers"
 
 
+class _MemberState(NamedTuple):
+    """A change of it is an event."""
+
+    memory_bytes: int
+    is_leaving: bool
+    has_slow_port: bool
+    switch: str
+
+
 class PipelinePlanner:
     def __init__(
         self,
@@ -76,7 +86,7 @@ class PipelinePlanner:
         self.evaluated_at_s = self._searched_at_s = self._moved_at_s = -math.inf
 
         # What changed last. For `settling_s` afterwards, small gains are pursued.
-        self._members: dict[str, tuple[int, bool]] = {}
+        self._members: dict[str, _MemberState] = {}
         self._event_count = 0
         self._cause = ""
         self._event_at_s = -math.inf
@@ -202,7 +212,12 @@ class PipelinePlanner:
         self._network.record_view(now_s, view)
         predicted_count = self._load.predict_cache_token_count(len(view.nodes))
         self._reserve.record_view(now_s, view, predicted_count)
-        members = {name: (node.memory_bytes, node.is_leaving) for name, node in view.nodes.items()}
+        members = {
+            name: _MemberState(
+                node.memory_bytes, node.is_leaving, self._network.has_slow_port(name), node.switch
+            )
+            for name, node in view.nodes.items()
+        }
         view_key = (
             members,
             view.routes,
@@ -262,26 +277,31 @@ class PipelinePlanner:
             nodes=nodes,
             node_factors=np.array([layer_s[node] / fastest_s for node in nodes]),
             link_rates=np.array([self._network.get_link_rate(node) for node in nodes]),
+            has_slow_port=np.array([self._network.has_slow_port(node) for node in nodes]),
+            topology=self._network.get_topology(nodes),
             is_degraded=np.array([self.is_degraded(node) for node in nodes]),
             round_trip_s=self._network.round_trip_s,
             standby_count=int(self._standby_mode == "warm" and len(nodes) > 1),
             replay_end_layer=replay_end_layer,
         )
 
-    def _describe_event(self, members: dict[str, tuple[int, bool]]) -> str:
+    def _describe_event(self, members: dict[str, _MemberState]) -> str:
         """Return what changed since the last evaluation, or an empty string."""
         previous, self._members = self._members, members
         events = [f"{node} left" for node in previous if node not in members]
         if self._estimator.event_count != self._event_count:
             self._event_count = self._estimator.event_count
             events.append(self._estimator.last_event)
-        for node, (memory_bytes, is_leaving) in members.items():
-            if node not in previous or (previous[node][1] and not is_leaving):
+        for node, state in members.items():
+            old = previous.get(node)
+            if old is None or (old.is_leaving and not state.is_leaving):
                 events.append(f"{node} became available to the planner")
-            elif is_leaving and not previous[node][1]:
+            elif state.is_leaving and not old.is_leaving:
                 events.append(f"{node} is leaving")
-            elif abs(memory_bytes - previous[node][0]) > 0.05 * memory_bytes:
-                events.append(f"{node} now has a memory limit of {memory_bytes / 1e9:.3g} GB")
+            elif abs((size_bytes := state.memory_bytes) - old.memory_bytes) > 0.05 * size_bytes:
+                events.append(f"{node} now has a memory limit of {size_bytes / 1e9:.3g} GB")
+            elif (state.has_slow_port, state.switch) != (old.has_slow_port, old.switch):
+                events.append(f"{node} has a new link estimate")
         return events[0] if events else self._load.pop_change()
 
     def _update_snapshot(self, now_s: float, view: PipelineView, event: str) -> None:

@@ -23,7 +23,7 @@ from layerpool.planner.starts import (
     apply_ready_moves,
     create_balanced_plans,
     repair_plan,
-    vacate_throttled_nodes,
+    vacate_slow_nodes,
 )
 from layerpool.planner.target import Mode, Target
 
@@ -105,7 +105,7 @@ class Replanner:
         snapshot, scorer = self._target.snapshot, create_step_scorer(self._target)
         ready_plan = apply_ready_moves(snapshot, self._target.plan)
         starts = [snapshot.plan, ready_plan, np.array([ready_plan[0], snapshot.plan[1]])]
-        starts.append(vacate_throttled_nodes(snapshot))
+        starts.append(vacate_slow_nodes(snapshot))
         self.step = (yield from self._search_routes(scorer, starts, step_factor)).routes
         yield
 

@@ -14,6 +14,8 @@ from layerpool.planner.snapshot import Snapshot
 
 UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
+REMOTE_COPY_COST = 5.0  # of a standby on another switch than its owner
+MAX_STAGE_LINK_SHARE = 0.4  # of a standby's port, for the activations after its takeover
 QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
 THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
 LAYERS_PER_STEP = 16
@@ -50,7 +52,10 @@ def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArr
 def place_replicas(
     snapshot: Snapshot, target: Routes, previous: Standbys
 ) -> Generator[None, None, Standbys]:
-    """Give every layer a second copy where memory has room, before any layer gets a third."""
+    """Give every layer a second copy where memory has room, before any layer gets a third.
+
+    A replay recomputes all layers up to the last lost one, so the last layers go first.
+    """
     if snapshot.standby_mode == "off":
         return []
     placer = _Placer(snapshot, target, previous)
@@ -58,7 +63,7 @@ def place_replicas(
     standbys: Standbys = [{} for _ in range(copy_count - 1)]
     for rank, nodes in enumerate(standbys):
         placer.start_rank(rank)
-        for layer in range(snapshot.plan.shape[1]):
+        for layer in reversed(range(snapshot.plan.shape[1])):
             if (node := placer.place_copy(layer, rank)) is not None:
                 nodes[layer] = snapshot.model.nodes[node]
             if layer % LAYERS_PER_STEP == 0:
@@ -125,6 +130,12 @@ class _Placer:
         self._layer_shares = layer_share * model.node_factors
         self._link_shares = prediction.link_s / prediction.cycle_s
         self._entry_shares = model.entry_s / prediction.cycle_s
+        self._uplink_shares = prediction.uplink_s / prediction.cycle_s
+        self._push_shares = model.push_bytes / model.topology.uplink_rates / prediction.cycle_s
+        # Its port could not carry the activations of a decode stage.
+        stage_bytes = model.load.stream_count * model.manifest.activation_bytes
+        stage_shares = stage_bytes / model.link_rates / prediction.cycle_s
+        self._is_port_too_slow = model.has_slow_port & (stage_shares > MAX_STAGE_LINK_SHARE)
         self._max_link_shares = np.where(
             model.is_degraded & self._has_weights.any(axis=1),
             THROTTLED_OWNER_LINK_SHARE,
@@ -172,9 +183,16 @@ class _Placer:
             shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
             is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)
             is_allowed = self._exclude_throttled_decode_owners(layer, is_allowed)
+        # An existing copy stays while the links can carry it at all.
+        is_allowed &= (incoming_shares <= 1) | ~model.has_slow_port
+        is_remote = model.topology.switches != model.topology.switches[owner]
+        uplink_shares = is_remote * self._predict_uplink_shares(owner)
+        is_allowed &= uplink_shares <= (model.parameters.replication_link_share if rank else 1)
         if not is_allowed.any():
             return None
         costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]
+        costs += REMOTE_COPY_COST * is_remote
+        costs += UNSUITABLE_COST * (uplink_shares > model.parameters.replication_link_share)
         costs += (incoming_shares / model.parameters.link_share) ** 4 + prompt_shares
         costs += NEW_COPY_COST * is_new * (rank > 0 or not self._is_settled)
         # Pushes use a throttled node's CPU quota, but its old copies let it take its layers back.
@@ -201,7 +219,17 @@ class _Placer:
         if rank:
             self._link_shares[0, owner] = decode_share
             self._link_shares[0, prompt_owner] += prompt_shares[node]
+        if is_remote[node]:
+            switches = model.topology.switches[[owner, node]]
+            self._uplink_shares[[0, 1], switches] += self._push_shares[switches]
         return node
+
+    def _predict_uplink_shares(self, owner: int) -> FloatArray:
+        """Return by node the load of the busier uplink, with one more copy pushed to it."""
+        switches = self._snapshot.model.topology.switches
+        outgoing, incoming = (self._uplink_shares + self._push_shares)[:, switches]
+        shares: FloatArray = np.maximum(outgoing[owner], incoming)
+        return shares
 
     def _exclude_throttled_decode_owners(self, layer: int, is_allowed: BoolArray) -> BoolArray:
         """The transfer of a new copy would use the CPU quota that every decode step waits for.
@@ -234,6 +262,6 @@ class _Placer:
         costs += parameters.standby_hop_cost * ~is_adjacent
         read_s = (self._read_s[owner] + snapshot.read_s[:, layer]) * ~self._has_weights[:, layer]
         costs += parameters.standby_read_cost_per_s * self._unloaded_ratio * read_s
-        is_unsuitable = snapshot.domains == snapshot.domains[owner]
+        is_unsuitable = (snapshot.domains == snapshot.domains[owner]) | self._is_port_too_slow
         costs += UNSUITABLE_COST * (is_unsuitable | (counts >= self._takeover_counts))
         return costs

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray, NodeSums
+from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray, NodeSums, Prediction
 from layerpool.planner.interface import Routes
 from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
@@ -58,6 +58,12 @@ class PlanScorer:
             self._compute_upload_s(snapshot.is_loaded | snapshot.is_stored),
             self._compute_upload_s(is_cache_source),
         )
+
+        # A download crosses an uplink only if no node on the receiver's switch has the file.
+        topology, has_weights = model.topology, snapshot.is_loaded | snapshot.is_stored
+        is_local = (topology.members @ has_weights)[topology.switches]
+        weight_bytes = snapshot.missing_weight_bytes * ~is_local
+        self._download_s = weight_bytes / topology.uplink_rates[topology.switches, None]
 
         lags = np.maximum(
             snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.demand.running_count, 0
@@ -154,8 +160,11 @@ class PlanScorer:
             upload_s = self._upload_s[0] @ (weight_bytes * is_replica).sum(axis=1).T
             upload_s += self._upload_s[1] @ self._cache_bytes.take(cells[:, 0]).T
             ready_s = np.maximum(sum_table(self._link_s), sum_table(self._disk_s))
-            ready_s = np.maximum(ready_s, upload_s) ** 2
-            ready_s = (ready_s**4).sum(axis=0) ** (1 / 8)  # a smooth maximum
+            ready_s = np.maximum(ready_s, upload_s)
+            if model.topology.has_uplinks:
+                download_s = sum_table(np.array([self._download_s] * 2))
+                ready_s = np.concatenate([ready_s, self._predict_uplink_copy_s(plans, download_s)])
+            ready_s = ((ready_s**2) ** 4).sum(axis=0) ** (1 / 8)  # a smooth maximum
             gains = np.maximum(scores[0] - self._running_score, 0.0)
             prices += gains * ready_s / (ready_s + self._horizon_s)
             prices += self._delay_price * np.log1p(ready_s / self._horizon_s)
@@ -175,7 +184,11 @@ class PlanScorer:
         missing_bytes = min_bytes - snapshot.memory_bytes[:, None]
         violation_counts = np.maximum(violation_counts, np.ceil(missing_bytes / self._layer_bytes))
         prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
-        prices += self._price_exposure(free_bytes, decode_counts, layer_count)
+        missing_counts = self._count_missing_copies(free_bytes, decode_counts, layer_count)
+        if model.topology.has_uplinks:
+            remote_counts = self._count_excess_remote_copies(free_bytes, decode_counts, prediction)
+            missing_counts = np.maximum(missing_counts, remote_counts)
+        prices += self._price_exposure(missing_counts)
         # A standby also needs room on its link, and for the weights when it takes over.
         link_s = parameters.replication_link_share * prediction.cycle_s - prediction.link_s[1]
         spare_bytes = np.minimum(
@@ -184,9 +197,8 @@ class PlanScorer:
             / (model.entry_s * (1 + model.load.prompt_ratio))[:, None]
             * snapshot.cache_bytes,
         )
-        prices += WEAK_EXPOSURE_RATIO * self._price_exposure(
-            spare_bytes, decode_counts, layer_count
-        )
+        missing_counts = self._count_missing_copies(spare_bytes, decode_counts, layer_count)
+        prices += WEAK_EXPOSURE_RATIO * self._price_exposure(missing_counts)
         for index, (sizes, unreserved_bytes, price) in enumerate(self._reservations):
             added_bytes = sum_table(sizes)
             left_bytes = unreserved_bytes[:, None] - added_bytes
@@ -195,20 +207,51 @@ class PlanScorer:
             if index == 0 and self._horizon_s:
                 # Until the cutover, the two owners of a moved layer are each other's second copy.
                 kept_counts = (plans[:, 0] == snapshot.plan[0]).sum(axis=1)
-                prices += self._price_exposure(left_bytes, decode_counts, kept_counts) / 10
+                missing_counts = self._count_missing_copies(left_bytes, decode_counts, kept_counts)
+                prices += self._price_exposure(missing_counts) / 10
         totals: FloatArray = scores - prices
         return totals
 
-    def _price_exposure(
+    def _predict_uplink_copy_s(self, plans: IntArray, download_s: FloatArray) -> FloatArray:
+        """Return by `[switch, plan]` when its copies end. `download_s` is by `[node, plan]`."""
+        snapshot, topology = self.snapshot, self.snapshot.model.topology
+        sizes = self._cache_bytes[plans[:, 0], np.arange(plans.shape[2])]
+        times_s = topology.sum_uplink_s(snapshot.plan[0], plans[:, 0], sizes)
+        times_s[1] += topology.members @ download_s
+        longest_s: FloatArray = (times_s / snapshot.uplink_copy_shares[..., None]).max(axis=0)
+        return longest_s
+
+    def _count_slots(self, free_bytes: FloatArray, max_counts: FloatArray) -> FloatArray:
+        """Return by `[node, plan]` how many second copies fit into `free_bytes`."""
+        counts = np.clip(np.floor(free_bytes / self.snapshot.cache_bytes), 0, max_counts)
+        slot_counts: FloatArray = counts * self.snapshot.is_usable[:, None]
+        return slot_counts
+
+    def _count_missing_copies(
         self, free_bytes: FloatArray, decode_counts: FloatArray, copy_counts: IntArray | int
-    ) -> FloatArray | float:
-        """Price those of `copy_counts` second copies for which `free_bytes` have no room."""
-        snapshot, parameters = self.snapshot, self.snapshot.model.parameters
-        if snapshot.standby_mode != "warm":
+    ) -> FloatArray:
+        """Count those of `copy_counts` second copies for which `free_bytes` have no room."""
+        slot_counts = self._count_slots(free_bytes, self.snapshot.plan.shape[1] - decode_counts)
+        missing_counts: FloatArray = np.maximum(copy_counts - slot_counts.sum(axis=0), 0)
+        return missing_counts
+
+    def _count_excess_remote_copies(
+        self, free_bytes: FloatArray, decode_counts: FloatArray, prediction: Prediction
+    ) -> FloatArray:
+        """Count the second copies that fit neither on their owner's switch nor into its uplink."""
+        model, topology = self.snapshot.model, self.snapshot.model.topology
+        layer_counts = topology.members @ decode_counts
+        slot_counts = self._count_slots(free_bytes, layer_counts[topology.switches] - decode_counts)
+        spare_s = np.maximum(prediction.cycle_s - prediction.uplink_s[0], 1e-9)
+        remote_counts = spare_s * topology.uplink_rates[:, None] / max(model.push_bytes, 1)
+        excess_counts = layer_counts - topology.members @ slot_counts - np.floor(remote_counts)
+        totals: FloatArray = np.maximum(excess_counts, 0).sum(axis=0)
+        return totals
+
+    def _price_exposure(self, missing_counts: FloatArray) -> FloatArray | float:
+        if self.snapshot.standby_mode != "warm":
             return 0.0
-        slot_counts = np.floor(free_bytes / snapshot.cache_bytes)
-        slot_counts = np.clip(slot_counts, 0, snapshot.plan.shape[1] - decode_counts)
-        missing_counts = np.maximum(copy_counts - slot_counts[snapshot.is_usable].sum(axis=0), 0)
+        parameters = self.snapshot.model.parameters
         max_counts = parameters.max_exposure_count + EXCESS_EXPOSURE_RATIO * missing_counts
         prices: FloatArray = parameters.exposure_price * np.minimum(missing_counts, max_counts)
         return prices

@@ -304,6 +304,14 @@ class Snapshot:
         return np.where(model.is_degraded, throttled_rates, rates * model.parameters.link_share)
 
     @cached_property
+    def uplink_copy_shares(self) -> FloatArray:
+        """The share of each uplink that is left for copies, by `[outgoing or incoming, switch]`."""
+        shares = np.ones((2, len(self.model.topology.uplink_rates)))
+        if self.prediction and self.view.demand.running_count:
+            shares -= self.prediction.uplink_s / self.prediction.cycle_s
+        return np.maximum(shares, MIN_COPY_SHARE)
+
+    @cached_property
     def missing_weight_bytes(self) -> FloatArray:
         """What each node must still download."""
         sizes: FloatArray = self.weight_bytes * ~(self.is_loaded | self.is_stored)

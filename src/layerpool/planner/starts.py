@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import heapq
+from collections.abc import Iterator
 from itertools import compress
 
 import numpy as np
 
-from layerpool.planner.cost_model import FloatArray, IntArray
+from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.cut_links import find_connected_owners
 from layerpool.planner.memory import find_retained_owners
 from layerpool.planner.packing import pack_layers
@@ -36,16 +37,23 @@ def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
     return plan
 
 
-def vacate_throttled_nodes(snapshot: Snapshot) -> IntArray:
-    """Return the running plan with the decode layers of throttled nodes on their ready standbys."""
-    is_degraded = snapshot.model.is_degraded
-    is_ready = snapshot.is_loaded & snapshot.is_cached & (snapshot.is_usable > is_degraded)[:, None]
-    plan = snapshot.plan.copy()
-    counts = np.bincount(plan[0], minlength=len(is_degraded))
-    for layer in np.flatnonzero(is_degraded[plan[0]] & is_ready.any(axis=0)):
-        loads = np.where(is_ready[:, layer], (counts + 1) * snapshot.model.node_factors, np.inf)
-        plan[0, layer] = node = loads.argmin()
-        counts[node] += 1
+def vacate_slow_nodes(snapshot: Snapshot) -> IntArray:
+    """Return the running plan with the layers of slow nodes on the others that are ready.
+
+    A throttled node keeps its prompt layers. One with a slow port loses those too.
+    """
+    model, plan = snapshot.model, snapshot.plan.copy()
+    is_slow = model.is_degraded | model.has_slow_port
+    is_ready = snapshot.is_loaded & (snapshot.is_usable > is_slow)[:, None]
+    for owners, is_vacated, is_receiver in (
+        (plan[0], is_slow, is_ready & snapshot.is_cached),
+        (plan[1], model.has_slow_port, is_ready),
+    ):
+        counts = np.bincount(plan[0], minlength=len(is_slow))
+        for layer in np.flatnonzero(is_vacated[owners] & is_receiver.any(axis=0)):
+            loads = np.where(is_receiver[:, layer], (counts + 1) * model.node_factors, np.inf)
+            owners[layer] = node = loads.argmin()
+            counts[node] += 1
     return plan
 
 
@@ -58,49 +66,71 @@ def apply_ready_moves(snapshot: Snapshot, target: IntArray) -> IntArray:
 
 
 def create_balanced_plans(snapshot: Snapshot) -> list[IntArray]:
-    """Return plans with one stage for each node and route, with increasing decode node counts.
+    """Return plans with one stage for each node and route, with and without the slow ports.
 
     The last plan only fills memory, and fits whenever the nodes can hold the model.
     """
-    model, node_count = snapshot.model, len(snapshot.nodes)
-    memory_bytes = snapshot.memory_bytes * snapshot.is_usable
-    ranks = np.where(snapshot.is_usable, model.node_factors, np.inf).argsort().argsort()
+    plans = list(_balance_nodes(snapshot, snapshot.is_usable))
+    if snapshot.model.has_slow_port.any():
+        plans += _balance_nodes(snapshot, snapshot.is_usable & ~snapshot.model.has_slow_port)
+    return [*plans, *_avoid_cut_links(snapshot), _fill_memory(snapshot)]
+
+
+def _balance_nodes(snapshot: Snapshot, is_used: BoolArray) -> Iterator[IntArray]:
+    """Yield plans in which each switch has one range of layers, and ever more nodes decode."""
+    model, members = snapshot.model, snapshot.model.topology.members
+    memory_bytes, orders = snapshot.memory_bytes * is_used, _order_nodes(snapshot)
     weight_bytes, layer_count = np.median(snapshot.weight_bytes), snapshot.plan.shape[1]
     layer_bytes = weight_bytes + snapshot.cache_bytes
-    # The nodes stay in the order of the layers that they own, or else of those on their disks.
-    weights = snapshot.get_owner_masks(snapshot.plan) + 0.01 * snapshot.is_stored + 1e-9
-    orders = (
-        (weights @ np.arange(layer_count) / weights.sum(axis=2)).round(3).argsort(kind="stable")
-    )
-    plans = []
-    for count in sorted({max(round(share * node_count), 1) for share in DECODE_NODE_SHARES}):
-        capacities = memory_bytes // layer_bytes * (ranks < count)
-        decode_counts = _divide_layers(snapshot, capacities, np.zeros(node_count))
+    ranks = np.where(members & is_used, model.node_factors, np.inf).argsort().argsort()
+    node_counts = np.maximum(np.round(DECODE_NODE_SHARES[:, None] * members.sum(axis=1)), 1)
+    for counts in np.unique(node_counts, axis=0):
+        capacities = memory_bytes // layer_bytes * (members & (ranks < counts[:, None])).any(axis=0)
+        decode_counts = _divide_layers(snapshot, capacities, np.zeros(len(is_used)), layer_count)
         if not decode_counts.any():
             continue
         decode_owners = np.repeat(orders[0], decode_counts[orders[0]])
-        plans.append(np.array([decode_owners] * 2))
-        decode_s = count * model.cost.batch_s + model.load.stream_count * model.token_s
+        yield np.array([decode_owners] * 2)
+        decode_s = counts.sum() * model.cost.batch_s + model.load.stream_count * model.token_s
         prompt_s = model.load.stream_count * model.load.prompt_ratio * model.prompt_token_s
         capacities = memory_bytes - decode_counts * layer_bytes
         capacities //= weight_bytes + snapshot.prompt_cache_bytes
         loads = decode_counts * decode_s / max(prompt_s, 1e-9)
-        prompt_counts = _divide_layers(snapshot, capacities, loads)
-        if prompt_counts.any():
-            plans.append(np.array([decode_owners, np.repeat(orders[1], prompt_counts[orders[1]])]))
-    return [*plans, *_avoid_cut_links(snapshot), _fill_memory(snapshot)]
+        prompt_counts = np.sum(
+            [_divide_layers(snapshot, capacities * m, loads, m @ decode_counts) for m in members],
+            axis=0,
+        )
+        if prompt_counts.sum() == layer_count:
+            yield np.array([decode_owners, np.repeat(orders[1], prompt_counts[orders[1]])])
 
 
-def _divide_layers(snapshot: Snapshot, capacities: FloatArray, loads: FloatArray) -> IntArray:
+def _order_nodes(snapshot: Snapshot) -> IntArray:
+    """Switches, and the nodes of each, keep the order of their layers, or else of their disks."""
+    topology, layers = snapshot.model.topology, np.arange(snapshot.plan.shape[1])
+    weights = snapshot.get_owner_masks(snapshot.plan) + 0.01 * snapshot.is_stored + 1e-9
+    positions = (weights @ layers / weights.sum(axis=2)).round(3)
+    switch_weights = topology.members @ weights[0]
+    switch_positions = (switch_weights @ layers / switch_weights.sum(axis=1)).round(3)
+    switch_ranks = switch_positions.argsort(kind="stable").argsort()
+    orders: IntArray = (positions + len(layers) * switch_ranks[topology.switches]).argsort(
+        kind="stable"
+    )
+    return orders
+
+
+def _divide_layers(
+    snapshot: Snapshot, capacities: FloatArray, loads: FloatArray, layer_count: int
+) -> IntArray:
     """Return the most even layer counts on top of `loads`; all 0 if `capacities` are too small."""
-    factors, layer_count = snapshot.model.node_factors, snapshot.plan.shape[1]
+    factors = snapshot.model.node_factors
     slots = (
         ((load + count) * factor, node)
         for node, (load, factor) in enumerate(zip(loads.tolist(), factors.tolist(), strict=True))
         for count in range(1, int(min(capacities[node], layer_count)) + 1)
     )
     nodes = [node for _, node in heapq.nsmallest(layer_count, slots)]
-    return np.bincount(np.array(nodes * (len(nodes) == layer_count), int), minlength=len(factors))
+    counts = np.bincount(np.array(nodes, int), minlength=len(factors))
+    return counts if len(nodes) == layer_count else 0 * counts
 
 
 def _avoid_cut_links(snapshot: Snapshot) -> list[IntArray]:
