@@ -87,6 +87,22 @@ async def test_the_command_writes_partial_results(user, gateway, tmp_path):
     assert not list(tmp_path.glob("*partial*"))
 
 
+async def test_a_retry_adds_only_the_missing_answers(user, tmp_path):
+    lines = [create_line(i, top_p=7 if i % 2 else 1) for i in range(4)]
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(lines))
+    assert "needs the input and an earlier" in (await run_command(user, "run", path, "--retry"))[0]
+    assert (await run_command(user, "run", path))[1] == 1
+    path.write_bytes(encode_lines(create_lines(4)).decode().encode("utf-16"))
+    for expected in "Added 2 of 2 answers", "has an answer for each line":
+        output, exit_code = await run_command(user, "run", path, "--retry")
+        assert (exit_code, expected in output) == (0, True)
+    text = (tmp_path / "night.output.jsonl").read_text()
+    check_answers(answers := parse_results(text), 5)
+    assert {name: x["line"] for name, x in answers.items()} == {f"r{i}": i + 1 for i in range(4)}
+    assert (text.count("\n"), (tmp_path / "night.errors.jsonl").read_text()) == (4, "")
+    assert (await user.key.read_usage(user.gateway))[0] == 4
+
+
 async def test_the_command_leaves_no_unused_file(user, gateway, tmp_path):
     (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)))
     assert "completion_window" in (await run_command(user, "run", path, "--window", "1w"))[0]

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -49,6 +50,10 @@ def run_batch(
     is_new: Annotated[
         bool, typer.Option("--new", help="Submit the file even if the pool has a batch of it.")
     ] = False,
+    is_retry: Annotated[
+        bool,
+        typer.Option("--retry", help="Submit only the lines that the output lacks, and add to it."),
+    ] = False,
     should_wait: WaitOption = True,
     urls: UrlOption = None,
     key: ApiKeyOption = None,
@@ -61,15 +66,29 @@ def run_batch(
     files = ResultFiles(output or file.with_name(f"{file.stem}.output.jsonl"))
     files.check_input(file)
 
-    async def submit_file(client: "BatchClient") -> "Batch":
-        batch, was_submitted = await client.submit_file(file, window, is_new)
+    async def submit_file(path: Path, client: "BatchClient") -> "Batch":
+        batch, was_submitted = await client.submit_file(path, window, is_new, is_retry)
         text = f"Submitted {batch['id']}. It continues if you stop this command."
         if not was_submitted:
             text = f"Attached to {batch['id']}, which has this file. --new runs it again."
         typer.echo(text, err=True)
         return batch
 
-    _write_results(pool, submit_file, files, should_wait)
+    if not is_retry:
+        _write_results(pool, partial(submit_file, file), files, should_wait)
+        return
+
+    import tempfile
+
+    from layerpool.cli.batch_retry import prepare_retry
+
+    with tempfile.TemporaryDirectory() as directory:
+        output_path = files.paths["output"]
+        path, files.earlier_output_path = prepare_retry(file, output_path, Path(directory))
+        if path is None:
+            typer.echo(f"{output_path} has an answer for each line.")
+        else:
+            _write_results(pool, partial(submit_file, path), files, should_wait)
 
 
 def attach_batch(

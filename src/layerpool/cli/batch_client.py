@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
+import shutil
 import stat
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import IO, Any, TypeVar
 
 import aiohttp
 
@@ -56,8 +57,13 @@ class BatchClient:
     async def list_batches(self) -> list[Batch]:
         return await self._try_urls(self._list_batches)
 
-    async def submit_file(self, path: Path, window: str, is_new: bool) -> tuple[Batch, bool]:
-        """Return the batch, and whether it is new. Without `is_new`, equal content shares one."""
+    async def submit_file(
+        self, path: Path, window: str, is_new: bool, is_retry: bool
+    ) -> tuple[Batch, bool]:
+        """Return the batch, and whether it is new. Without `is_new`, equal content shares one.
+
+        With `is_retry`, a batch that has ended without an answer is not shared.
+        """
         try:
             if not stat.S_ISREG(path.stat().st_mode):
                 raise LayerpoolError(f"{path} is not a regular file; save the requests in one")
@@ -70,7 +76,10 @@ class BatchClient:
         async def submit_to(url: str) -> Batch:
             """An attempt whose answer was lost may have created the batch."""
             for batch in await self._list_batches(url):
-                is_excluded = is_new and batch["id"] in earlier_ids
+                has_only_errors = batch["error_file_id"] and not batch["output_file_id"]
+                is_excluded = batch["id"] in earlier_ids and (
+                    is_new or (is_retry and has_only_errors)
+                )
                 is_equal = (batch["metadata"] or {}).get(DIGEST_FIELD) == digest
                 if is_equal and not is_excluded and await self._has_results(url, batch):
                     return batch
@@ -98,25 +107,35 @@ class BatchClient:
             path = f"/v1/files/{file_id}"
             await self._try_urls(lambda url: self._fetch_json("DELETE", url, path))
 
-    async def download_file(self, file_id: str | None, path: Path) -> None:
-        """Replace `path` once the whole file has arrived. Without `file_id` it becomes empty."""
+    async def download_file(
+        self, file_id: str | None, path: Path, prefix_path: Path | None = None
+    ) -> None:
+        """Replace `path` once the whole file has arrived. Without `file_id` that is empty.
+
+        The content of `prefix_path` precedes the file's.
+        """
         temporary_path = path.with_name(f"{path.name}.download")
 
-        def append_data(data: bytes, mode: str = "ab") -> None:
+        @contextlib.contextmanager
+        def open_file(mode: str) -> Iterator[IO[bytes]]:
             try:
                 with temporary_path.open(mode) as file:
-                    file.write(data)
+                    yield file
             except OSError as error:
                 raise FileError("write", temporary_path, error) from error
 
         async def download_from(url: str) -> None:
-            append_data(b"", "wb")
+            with open_file("wb") as file:
+                if prefix_path is not None:
+                    with prefix_path.open("rb") as prefix:
+                        shutil.copyfileobj(prefix, file)
             if file_id is not None:
                 async with await self._send_request(
                     "GET", url, f"/v1/files/{file_id}/content"
                 ) as response:
                     async for data in response.content.iter_any():
-                        append_data(data)
+                        with open_file("ab") as file:
+                            file.write(data)
 
         try:
             await self._try_urls(download_from)

@@ -44,6 +44,7 @@ class ResultFiles:
         error_name = f"{output_path.stem.removesuffix('.output')}.errors.jsonl"
         self.paths = {"output": output_path, "error": output_path.with_name(error_name)}
         self.partial_paths = {k: x.with_stem(f"{x.stem}.partial") for k, x in self.paths.items()}
+        self.earlier_output_path: Path | None = None  # whose answers the output file keeps
 
     def check_input(self, input_path: Path) -> None:
         paths = *self.paths.values(), *self.partial_paths.values()
@@ -55,7 +56,9 @@ class ResultFiles:
         has_ended = batch["status"] in ENDED_STATUSES
         for name, path in (self.paths if has_ended else self.partial_paths).items():
             file_id = batch[f"{name}_file_id" if has_ended else f"partial_{name}_file_id"]
-            if file_id or path.exists() or (has_ended and name == "output"):
+            if has_ended and name == "output":
+                await client.download_file(file_id, path, self.earlier_output_path)
+            elif file_id or path.exists():
                 await client.download_file(file_id, path)
         for path in self.partial_paths.values() if has_ended else ():
             with contextlib.suppress(OSError):  # on Windows, while a program has it open
@@ -70,14 +73,14 @@ class ResultFiles:
                 if batch[f"partial_{name}_file_id"]:
                     typer.echo(f"Wrote {path}.")
             return
-        output_path = self.paths["output"]
-        typer.echo(f"Wrote {counts['completed']} of {counts['total']} answers to {output_path}.")
+        output_path, verb = self.paths["output"], "Added" if self.earlier_output_path else "Wrote"
+        typer.echo(f"{verb} {counts['completed']} of {counts['total']} answers to {output_path}.")
         if counts["failed"]:
             causes = [error["message"] for error in (batch["errors"] or {"data": []})["data"]]
             status = ": ".join([batch["status"], *causes])
             raise LayerpoolError(
                 f"{counts['failed']} requests have no answer (batch {status}); "
-                f"see {self.paths['error']}"
+                f"see {self.paths['error']}. `layerpool batch run FILE --retry` submits them again"
             )
 
 
