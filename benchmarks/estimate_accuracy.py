@@ -2,8 +2,8 @@
 
 Example: python benchmarks/estimate_accuracy.py models/smollm2 --workers 0 1 2 --other-cores 3
 
-Each round estimates on a pool that serves a synthetic model, and then runs the checkpoint on a pool
-of the same workers. It prints a JSON line with both, and the cores' steal time.
+Each round estimates a load, runs it, and prints a JSON line with both and the cores' steal time.
+The rounds with one stream come first.
 """
 
 import argparse
@@ -25,8 +25,7 @@ from llama_throughput import stream_completion
 
 from layerpool.cli.access import PoolAccess
 from layerpool.estimate.pool import estimate_pool
-from layerpool.estimate.speeds import RequestLoad
-from layerpool.models.files import read_manifest
+from layerpool.estimate.queueing import RequestLoad
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from layerpool.protocol.capacity import PoolCapacity
 from layerpool.testbed.hosts.model_cache import link_or_copy
@@ -115,25 +114,25 @@ def read_core_times_s(worker_texts):
     return sum(entry.steal for entry in times), sum(map(sum, times))
 
 
-def run_round(arguments, synthetic_path):
-    manifest = read_manifest(arguments.model)
-    load = RequestLoad(arguments.streams, arguments.prompt_tokens, arguments.output_tokens)
-    start_steal_s, start_total_s = read_core_times_s(arguments.workers)
-    with start_pool(synthetic_path, arguments.workers) as pool:
-        access = PoolAccess(pool.urls, pool.admin_key)
-        capacity = access.send_request("POST", "/admin/probe", msgspec.to_builtins(manifest), 90)
+def run_round(pool, probed_pool, load, durations_s, worker_texts):
+    """Estimate right before the run, since the speed of a shared machine changes."""
+    start_steal_s, start_total_s = read_core_times_s(worker_texts)
+    manifest, access = pool.model.manifest, PoolAccess(probed_pool.urls, probed_pool.admin_key)
+    capacity = access.send_request("POST", "/admin/probe", msgspec.to_builtins(manifest), 90)
+    probe_steal_s, probe_total_s = read_core_times_s(worker_texts)
+    measured = asyncio.run(run_load(pool, load, *durations_s))
+    steal_s, total_s = read_core_times_s(worker_texts)
     estimate = estimate_pool(manifest, msgspec.convert(capacity, PoolCapacity), load)
-    with start_pool(arguments.model, arguments.workers) as pool:
-        single_load = msgspec.structs.replace(load, stream_count=1)
-        single = asyncio.run(run_load(pool, single_load, *arguments.single_s))
-        loaded = asyncio.run(run_load(pool, load, *arguments.loaded_s))
-    steal_s, total_s = read_core_times_s(arguments.workers)
+    estimated = msgspec.to_builtins(estimate.loaded)
     return {
-        "model": str(arguments.model),
-        "workers": arguments.workers,
-        "steal_ratio": (steal_s - start_steal_s) / (total_s - start_total_s),
-        "estimate": msgspec.to_builtins(estimate),
-        "measured": {"single": single, "loaded": loaded},
+        "model": pool.spec.model_path.name,
+        "workers": worker_texts,
+        "load": msgspec.to_builtins(load),
+        "probe_steal_ratio": (probe_steal_s - start_steal_s) / (probe_total_s - start_total_s),
+        "run_steal_ratio": (steal_s - probe_steal_s) / (total_s - probe_total_s),
+        "ratios": {key: estimated[key] / measured[key] for key in estimated if key in measured},
+        "estimated": estimated,
+        "measured": measured,
         "capacity": capacity,
     }
 
@@ -151,13 +150,23 @@ def main():
     durations = {"type": float, "nargs": 2, "metavar": ("WARM_UP", "WINDOW")}
     parser.add_argument("--single-s", default=(10, 10), **durations)
     parser.add_argument("--loaded-s", default=(20, 30), **durations)
+    parser.add_argument(
+        "--synthetic", action="store_true", help="estimate on a pool that serves a synthetic model"
+    )
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
     os.sched_setaffinity(0, arguments.other_cores)
-    with tempfile.TemporaryDirectory() as directory:
-        create_model(Path(directory), SyntheticConfig(), "synthetic", True)
-        for _ in range(arguments.rounds):
-            print(json.dumps(run_round(arguments, Path(directory))), flush=True)
+    load = RequestLoad(arguments.streams, arguments.prompt_tokens, arguments.output_tokens)
+    cases = [(msgspec.structs.replace(load, stream_count=1), arguments.single_s)] * arguments.rounds
+    cases += [(load, arguments.loaded_s)] * arguments.rounds
+    with contextlib.ExitStack() as stack:
+        pool = probed_pool = stack.enter_context(start_pool(arguments.model, arguments.workers))
+        if arguments.synthetic:
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            create_model(directory, SyntheticConfig(), "synthetic", True)
+            probed_pool = stack.enter_context(start_pool(directory, arguments.workers))
+        for case in cases:
+            print(json.dumps(run_round(pool, probed_pool, *case, arguments.workers)), flush=True)
 
 
 if __name__ == "__main__":

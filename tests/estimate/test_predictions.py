@@ -6,8 +6,8 @@ import pytest
 from layerpool.errors import LayerpoolError
 from layerpool.estimate.costs import interpolate_curve
 from layerpool.estimate.pool import estimate_pool
+from layerpool.estimate.queueing import RequestLoad
 from layerpool.estimate.report import describe_estimate
-from layerpool.estimate.speeds import RequestLoad
 from layerpool.models.interface import LayerFile, ModelManifest
 from layerpool.protocol.capacity import ModelCosts, PoolCapacity, WorkerCapacity
 

@@ -12,8 +12,8 @@ import typer
 from layerpool.cli.access import READ_TIMEOUT_S, PoolAccess
 from layerpool.errors import LayerpoolError
 from layerpool.estimate.pool import PoolEstimate, check_load, estimate_pool
+from layerpool.estimate.queueing import RequestLoad
 from layerpool.estimate.report import describe_estimate
-from layerpool.estimate.speeds import RequestLoad
 from layerpool.models.interface import ModelManifest
 from layerpool.models.llama.inspection import Inspection
 from layerpool.protocol.capacity import MODEL_PROBE_TIMEOUT_S, PoolCapacity

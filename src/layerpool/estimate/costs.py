@@ -12,6 +12,7 @@ from layerpool.protocol.capacity import CostCurve, ModelCosts
 from layerpool.protocol.measurements import LayerCost
 
 MIN_DURATION_S = 1e-8
+MIN_SECANT_TOKEN_COUNT = 4
 MAX_FIXED_RATIO = 0.95  # of a layer's time, so that no token is free
 
 
@@ -64,8 +65,13 @@ def linearize_costs(node_costs: list[ModelCosts], shape: MicrobatchShape) -> Poo
 
 
 def _find_intercept_s(curve: CostCurve, token_count: float) -> float:
-    """Return the fixed cost of the secant from half to twice `token_count`."""
-    low_count, high_count = max(token_count / 2, 1), max(2 * token_count, 4)
-    low_s, high_s = interpolate_curve(curve, low_count), interpolate_curve(curve, high_count)
-    slope_s = max(high_s - low_s, 0.0) / (high_count - low_count)
-    return max(low_s - slope_s * low_count, MIN_DURATION_S)
+    """Return the higher fixed cost of two secants, so that smaller microbatches are not too cheap.
+
+    A dense layer's curve is convex, since memory bounds few tokens. That of experts is concave.
+    """
+    high_count = max(2 * token_count, MIN_SECANT_TOKEN_COUNT)
+    high_s, intercepts_s = interpolate_curve(curve, high_count), [MIN_DURATION_S]
+    for low_count in (1, max(token_count / 2, 1)):
+        low_s = interpolate_curve(curve, low_count)
+        intercepts_s.append(low_s - max(high_s - low_s, 0.0) / (high_count - low_count) * low_count)
+    return max(intercepts_s)

@@ -9,7 +9,8 @@ import msgspec
 from layerpool.errors import LayerpoolError
 from layerpool.estimate.costs import MicrobatchShape, linearize_costs, predict_layer_s
 from layerpool.estimate.plans import PlannedPipeline
-from layerpool.estimate.speeds import RequestLoad, Speeds, estimate_speeds
+from layerpool.estimate.queueing import RequestLoad
+from layerpool.estimate.speeds import Speeds, estimate_speeds
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.division.layout import plan_pool
 from layerpool.planner.estimation.layer_costs import ATTENDED_TOKEN_COUNT, MICROBATCH_TOKEN_COUNT

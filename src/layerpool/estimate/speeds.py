@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -10,6 +11,7 @@ import numpy as np
 
 from layerpool.estimate.costs import MicrobatchShape, linearize_costs
 from layerpool.estimate.plans import PlannedPipeline
+from layerpool.estimate.queueing import RequestLoad, count_waiting_requests
 from layerpool.planner.cost_model import CostModel
 from layerpool.planner.estimation.load import Load
 from layerpool.planner.interface import Routes
@@ -17,19 +19,6 @@ from layerpool.planner.packing import count_max_tokens
 from layerpool.scheduler.prompt_route import MAX_CHUNK_TOKENS, MIN_CHUNK_TOKENS
 
 SEARCH_COUNT = 2  # the size of a microbatch depends on the plan, and the plan on its cost
-
-
-class RequestLoad(msgspec.Struct, frozen=True):
-    """Each of `stream_count` clients sends its next request when its last has ended."""
-
-    stream_count: int
-    prompt_tokens: int
-    output_tokens: int
-
-    @property
-    def context_tokens(self) -> float:
-        """The mean over a request's generated tokens."""
-        return self.prompt_tokens + self.output_tokens / 2
 
 
 class Speeds(msgspec.Struct, frozen=True, kw_only=True):
@@ -120,7 +109,16 @@ def _predict_loaded_times_s(
     pipeline: PlannedPipeline, plan: _Plan, load: RequestLoad
 ) -> tuple[float, float]:
     """Return the token gap and the first-token time."""
-    prediction = plan.model.predict_routes(plan.routes)
-    request_s = float(prediction.cycle_s) * load.output_tokens
-    first_token_s = _predict_prompt_s(pipeline, plan.routes, load)
-    return (request_s - first_token_s) / max(load.output_tokens - 1, 1), first_token_s
+    model, routes = plan
+    timings = model.get_timings(routes, np.ones(len(model.nodes)))
+    waiting_count = count_waiting_requests(timings, load)
+    # The cycle of a plan with a prompt route allows for the streams that wait for it.
+    running_count = max(load.stream_count - waiting_count * (not routes.prompt), 1)
+    model = replace(model, load=model.load._replace(stream_count=running_count))
+    total_rate = running_count / float(model.predict_routes(routes).cycle_s)
+    request_s = load.stream_count * load.output_tokens / total_rate
+    first_token_s = max(
+        request_s * waiting_count / load.stream_count, _predict_prompt_s(pipeline, routes, load)
+    )
+    gap_s = (request_s - first_token_s) / max(load.output_tokens - 1, 1)
+    return max(gap_s, _predict_single_gap_s(pipeline, routes, load)), first_token_s

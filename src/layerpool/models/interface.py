@@ -217,6 +217,8 @@ class ProbeLayers:
     """Layers without a model's weights that cost as much as its own, if they run in turn."""
 
     layers: Sequence[Layer]
+    attention_layer: Layer  # has their cost for each attended token, and as little other as can be
+    attention_activation_bytes: int
     output_layer: Layer | None = None  # supports `sample`; None if that has no cost of its own
     sampling_factor: float = 1.0  # the model's sampling time over that of `output_layer`
 

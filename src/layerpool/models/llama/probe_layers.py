@@ -83,12 +83,21 @@ def create_probe_layers(
     layer_count = math.ceil(WEIGHT_BUFFER_BYTES / sum(section.data_bytes for section in sections))
     layers = [create_layer(config, sections) for _ in range(min(layer_count, config.layer_count))]
 
+    narrow_config = msgspec.structs.replace(config, hidden_size=32, intermediate_size=32)
+    attention_layer = create_layer(narrow_config, list_decoder_sections(narrow_config, 0))
+
     # Sampling never yields the thread, so it is timed on a part of the vocabulary.
     head_bytes = sum(s.data_bytes for s in _list_output_sections(config) if s.name == "head")
     part_size = config.vocabulary_size // math.ceil(head_bytes / WEIGHT_BUFFER_BYTES)
     part_config = msgspec.structs.replace(config, vocabulary_size=part_size)
     output_layer = create_layer(part_config, _list_output_sections(part_config))
-    return ProbeLayers(layers, output_layer, config.vocabulary_size / part_size)
+    return ProbeLayers(
+        layers,
+        attention_layer,
+        narrow_config.activation_bytes,
+        output_layer,
+        config.vocabulary_size / part_size,
+    )
 
 
 def _list_output_sections(config: LlamaConfig) -> list[Section]:

@@ -147,4 +147,5 @@ def create_probe_layers(
     manifest: ModelManifest, thread_count: int, yield_thread: YieldCallback
 ) -> ProbeLayers:
     """A layer's cost includes sampling."""
-    return ProbeLayers([create_backend(manifest, thread_count).create_probe_layer()])
+    layer = create_backend(manifest, thread_count).create_probe_layer()
+    return ProbeLayers([layer], layer, manifest.activation_bytes)

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import itertools
 import logging
+import math
 import statistics
 from collections import defaultdict
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Sequence
 
 import numpy as np
 
@@ -15,24 +17,28 @@ from layerpool.models.files import check_manifest
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
     BatchLayout,
+    ByteArray,
+    Layer,
     ModelManifest,
     SamplingParameters,
     YieldCallback,
 )
 from layerpool.models.registry import create_probe_layers
-from layerpool.protocol.capacity import CostCurve, ModelCosts
+from layerpool.protocol.capacity import ModelCosts
 from layerpool.protocol.messages import ModelProbeRequest, ModelProbeResult
 from layerpool.worker.probes.speed import select_durations
 
-PROBE_MEMORY_BYTES = 90 * 10**6  # the weights, the cache and the buffers of one forward pass
+PROBE_MEMORY_BYTES = 105 * 10**6  # the weights, the cache and the buffers of one forward pass
 CACHE_BYTES = 16 * 2**20
 MAX_ENTRY_BYTES = 2**17  # of one token's activations, and of its cache entry
 TOKEN_COUNTS = (1, 2, 4, 8, 16, 32, 64, 128)
 SAMPLED_ROW_COUNTS = (1, 4, 16)
 CONTEXT_TOKENS = 1024
-CONTEXT_TOKEN_COUNTS = {"decode": 4, "prompt": 16}
-MAX_STEP_S = 0.15  # after a longer forward pass of 16 tokens or more, no larger one is timed
-MIN_COMPUTE_S, MAX_ELAPSED_S = 2.0, 12.0  # no further round starts after either
+CONTEXT_SHAPES = {"decode": (4, 1), "prompt": (1, 32)}  # rows, and tokens in each
+LINEAR_GROWTH_RATIO, MIN_LINEAR_STEP_S, MAX_STEP_S = 1.8, 0.15, 1.0
+"""A curve ends at a slow step whose time has nearly doubled with its tokens, or a very slow one."""
+MIN_ROUND_COUNT, MIN_COMPUTE_S = 3, 2.0
+MAX_ELAPSED_S = 12.0  # after which no further round starts
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +81,7 @@ class _ModelProbe:
         self._yielded_cpu_s = self._yielded_s = 0.0
         self._samples: dict[Hashable, list[tuple[float, float]]] = defaultdict(list)
         self._layers = create_probe_layers(manifest, thread_count, yield_thread)
-        self._max_position = max(min(CONTEXT_TOKENS, manifest.max_context_tokens - 16), 1)
+        self._max_position = max(min(CONTEXT_TOKENS, manifest.max_context_tokens - 32), 1)
         self._token_counts = [n for n in TOKEN_COUNTS if n <= max(manifest.max_context_tokens, 16)]
         value_count = -(-manifest.activation_bytes // 4)
         values = np.random.default_rng(0).random((max(TOKEN_COUNTS), value_count), np.float32) - 0.5
@@ -89,31 +95,49 @@ class _ModelProbe:
 
     def measure_costs(self, cpu_fraction: float) -> ModelCosts:
         start_s = get_time_s()
-        self._time_layers("warm-up", 1, 1, 0)
-        while True:
-            self._run_round()
+        self._time_layers("warm-up", 1)
+        for round_count in itertools.count(1):
+            self._run_round(is_first=round_count == 1)
             elapsed_s = get_time_s() - start_s
-            if elapsed_s - self._yielded_s > MIN_COMPUTE_S or elapsed_s > MAX_ELAPSED_S:
-                return self._summarize_samples(cpu_fraction)
+            is_done = round_count >= MIN_ROUND_COUNT and elapsed_s - self._yielded_s > MIN_COMPUTE_S
+            if is_done or elapsed_s > MAX_ELAPSED_S:
+                break
+        return self._summarize_samples(cpu_fraction)
 
-    def _run_round(self) -> None:
+    def _run_round(self, is_first: bool) -> None:
+        previous_s = 0.0
         for index, count in enumerate(self._token_counts):
-            step_s = self._time_layers(("layer", count), 1, count, 0)
-            if count >= 16 and step_s > MAX_STEP_S and len(self._samples["layer", count]) == 1:
+            step_s = self._time_layers(("layer", count), count)
+            is_linear = step_s > max(LINEAR_GROWTH_RATIO * previous_s, MIN_LINEAR_STEP_S)
+            if is_first and count >= 16 and (is_linear or step_s > MAX_STEP_S):
                 self._token_counts = self._token_counts[: index + 1]
                 break
-        self._time_layers("decode", CONTEXT_TOKEN_COUNTS["decode"], 1, self._max_position)
+            previous_s = step_s
+        for name, shape in CONTEXT_SHAPES.items():
+            self._time_attention("warm-up", *shape, 0)
+            for position in (0, self._max_position):
+                self._time_attention((name, position), *shape, position)
         for count in SAMPLED_ROW_COUNTS:
             self._time_sampling(count)
-        self._time_layers("prompt", 1, CONTEXT_TOKEN_COUNTS["prompt"], self._max_position)
 
-    def _time_layers(self, key: Hashable, row_count: int, token_count: int, position: int) -> float:
-        layers = self._layers.layers
-        layouts = [self._create_layout(row_count, token_count, position) for _ in layers]
-        activations = self._activations[: row_count * token_count].copy()
+    def _time_layers(self, key: Hashable, token_count: int) -> float:
+        activations = self._activations[:token_count].copy()
+        layout = self._create_layout(1, token_count, 0)
+        return self._time_forward(key, self._layers.layers, activations, layout)
 
+    def _time_attention(
+        self, key: Hashable, row_count: int, token_count: int, position: int
+    ) -> None:
+        size_bytes = self._layers.attention_activation_bytes
+        activations = self._activations[: row_count * token_count, :size_bytes].copy()
+        layout = self._create_layout(row_count, token_count, position)
+        self._time_forward(key, [self._layers.attention_layer], activations, layout)
+
+    def _time_forward(
+        self, key: Hashable, layers: Sequence[Layer], activations: ByteArray, layout: BatchLayout
+    ) -> float:
         def run_layers() -> None:
-            for layer, layout in zip(layers, layouts, strict=True):
+            for layer in layers:
                 layer.forward(activations, layout, self._cache, self._yield_untimed)
                 self._yield_untimed()
 
@@ -134,9 +158,7 @@ class _ModelProbe:
         blocks = np.arange(self._next_block, self._next_block + row_count * width, dtype=np.int32)
         self._next_block = (self._next_block + len(blocks)) % self._block_count
         tables = blocks.reshape(row_count, width) % self._block_count
-        layout = BatchLayout(np.full(row_count, position), np.full(row_count, token_count), tables)
-        layout.token_rows, layout.token_positions  # noqa: B018  (a job computes them only once)
-        return layout
+        return BatchLayout(np.full(row_count, position), np.full(row_count, token_count), tables)
 
     def _read_clocks_s(self) -> tuple[float, float]:
         return get_thread_time_s() - self._yielded_cpu_s, get_time_s() - self._yielded_s
@@ -162,22 +184,18 @@ class _ModelProbe:
         }
         elapsed_s = sum(sample[1] for samples in self._samples.values() for sample in samples)
         scale = elapsed_s / sum(map(sum, durations_s.values())) / cpu_fraction
-        layer_scale = scale / len(self._layers.layers)
 
-        def get_layer_s(key: Hashable) -> float:
-            return statistics.median(durations_s[key]) * layer_scale
+        def get_median_s(key: Hashable) -> float:
+            return statistics.median(durations_s.get(key, [0.0])) * scale
 
-        def get_context_s(key: str) -> float:
-            token_count = CONTEXT_TOKEN_COUNTS[key]
-            added_s = get_layer_s(key) - get_layer_s(("layer", token_count))
-            return max(added_s, 0.0) / (token_count * self._max_position)
+        def get_context_s(name: str) -> float:
+            added_s = get_median_s((name, self._max_position)) - get_median_s((name, 0))
+            return max(added_s, 0.0) / (math.prod(CONTEXT_SHAPES[name]) * self._max_position)
 
-        sampling_scale = scale * self._layers.sampling_factor
-        sampling_curve: CostCurve = [
-            (count, statistics.median(durations_s.get(("sampling", count), [0])) * sampling_scale)
-            for count in SAMPLED_ROW_COUNTS
-        ]
-        layer_curve = [(count, get_layer_s(("layer", count))) for count in self._token_counts]
+        layer_count, sampling_factor = len(self._layers.layers), self._layers.sampling_factor
         return ModelCosts(
-            layer_curve, sampling_curve, get_context_s("decode"), get_context_s("prompt")
+            [(n, get_median_s(("layer", n)) / layer_count) for n in self._token_counts],
+            [(n, get_median_s(("sampling", n)) * sampling_factor) for n in SAMPLED_ROW_COUNTS],
+            get_context_s("decode"),
+            get_context_s("prompt"),
         )
