@@ -4,3 +4,49 @@
 
 With 140 GB of weights, 1 Gb/s links, 400 streams and 24 workers, through a render on the largest decode owner and a crash: how far is the pool from its
 hardware's limit, and do the workers compute, send, read or wait? One machine with 128 GB cannot run this, since the model and its cache need about 300 GB.
+
+## Method
+
+- `real-size.toml` at `--scale 1`, with `most_decode_layers` as the render's target. 24 virtual machines with 8 AMD EPYC cores and 32 GiB, three coordinators, an origin and a load generator
+  (`testbed-host` and `bench --attach`). Every link is capped at 1 Gb/s throughout. Traffic crosses tunnels that use the machines' cores. Of 26 machines, the two with the most steal time were dropped.
+- `benchmarks/time_breakdown.py` prints most rows. Link, disk and steal time come from each machine's `/proc`, every 2 s.
+- **Two limits.** The *ceiling* is the best contiguous partition with free moves. The *arithmetic limit* has every processor always busy with tokens alone: 15.7 ms at speed 1
+  for a generated token and its share of prompts, with no fixed cost for a microbatch and no hop. No design reaches it, since 400 streams cannot fill 24 stages with large microbatches.
+- A machine has *finished* a phase when its last transfer of weights or cache ends. Shares of the workers' time are weighted by speed, and run up to the 90% mark. Sending and disk access overlap with them.
+
+## Before this round's speed work: fcaff6d, one run
+
+| | Healthy | Render on desk-01 | Crash of desk-15 |
+| --- | --- | --- | --- |
+| Duration | 30 s | 240 s | 150 s |
+| The same tokens at the ceiling; at the arithmetic limit | 29 s; 18 s | 221 s; 135 s | 107 s; 66 s |
+| Share of the ceiling (`work_ratio`), longest pause | 95%, 1.0 s | 93%, 2.5 s | **69%, 8.5 s** |
+| Machines with transfers | 0 | 14 | 13 |
+| Half, 90% and all of them had finished after | | 135 s; not within the phase | Not even half within the phase |
+| One layer's weights need, at the link's rate | 14 s | 14 s | 14 s |
+| Computing: decodes, prompts | 53%, 32% | 49%, 30% | 33%, 22% |
+| Waiting for the previous stage | 14% | 20% | **39%** |
+| Waiting for cache, weights or a plan | 0% | 0% | 0% |
+| Without layers | 0% | 1% | 6% |
+| Sending: share of the link, mean and busiest | 26%, 41% | 28%, 39% | 25%, 59% |
+| Of that, in MB/s a worker: activations, cache, weights | 15, 16, 0 | 15, 15, 3 | 9, 15, 7 |
+| Disk busy: mean, busiest | 0%, 0% | 0%, 1% | 1%, 5% |
+| CPU time beside the layers, cores a worker | 0.28 | 0.31 | 0.30 |
+| Token gap: median, slowest 1% | 0.71 s, 0.82 s | 0.77 s, 1.09 s | 1.01 s, 1.67 s |
+| Its parts: computed, queued, in hops or paused | 68%, 11%, 21% | 66%, 9%, 25% | 65%, 7%, 28% |
+| First token: median, slowest 1% | 12.6 s, 42 s | 14.5 s, 41 s | 9.2 s, 22 s |
+| Computed part of a prompt chunk's time on workers | 45% | 38% | 38% |
+| Steal time in cores: median, maximum | 0.02, 0.26 | 0.02, 0.33 | 0.02, 0.93 |
+
+The whole run took 420 s for tokens that need 357 s at the ceiling and 218 s at the arithmetic limit: 1.18 and 1.92 times as long. No request failed.
+
+**Why the last ones were last.**
+
+1. **Copies wait for their pacing, not for a link or a disk.** Links were a quarter full, yet layer 33 went from 19% to 62% in 68 s (11 MB/s), and four downloads
+   were still at 1% or less 70 s after the crash. Two of those had the origin as their source, whose link was 7% full. The last machines were desk-11, -16 and -19 after the render, and desk-08, -21 and -24 after the crash: all but desk-08 are decode owners.
+2. **One slow standby took three layers.** Layers 40 to 42 all had their standby on desk-21, of speed 0.3. Its loading of their weights was about 5 s of the pause of 8.5 s. It was then 94% busy until 410 s,
+   with the other decode owners at 37 to 74%. That is the 39% of waiting.
+3. **Two machines were really slow after the crash.** desk-12 and desk-16 lost 0.9 and 0.7 cores to steal time, and the planner moved 54 layers for them. So the 69% overstates the product's loss.
+4. **A first token mostly waits.** The prompt route had 22 to 32 stages, and a chunk was computed for under half of its time on them. The median prompt needs 3.1 s on one desktop of speed 1.
+
+So the healthy pool is busy, and needs less work for each token: fewer hops and less CPU time beside the layers. After a fault it waits for one stage and for paced copies, which is coordination.
