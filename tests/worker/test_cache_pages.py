@@ -13,7 +13,7 @@ import pytest
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.worker import pages
 from layerpool.worker.cache.paged import CacheInUseError, PagedCache
-from layerpool.worker.pages import MIN_HUGE_PAGE_MAPPING_BYTES, map_array, populate_pages
+from layerpool.worker.pages import map_array, populate_pages
 
 ENTRY_BYTES = 512  # below MIN_HUGE_PAGE_ENTRY_BYTES, so residency is exact to a page
 TOKEN_COUNT = 2**16
@@ -148,13 +148,14 @@ def test_population_skips_a_released_layer():
 @pytest.mark.skipif(sys.platform != "linux", reason="other systems unmap at once")
 def test_large_mapping_is_released_only_after_its_last_view():
     process = psutil.Process()
-    array = map_array(MIN_HUGE_PAGE_MAPPING_BYTES)
+    size_bytes = 256 * 2**20
+    array = map_array(size_bytes)
     array[:] = 7
     view = array[5:].reshape(1, -1)[0].data
     del array
     time.sleep(0.2)
     assert view[0] == view[-1] == 7
-    max_resident_bytes = process.memory_info().rss - 0.9 * MIN_HUGE_PAGE_MAPPING_BYTES
+    max_resident_bytes = process.memory_info().rss - 0.9 * size_bytes
     del view
     deadline_s = time.monotonic() + 20
     while process.memory_info().rss > max_resident_bytes:

@@ -17,9 +17,6 @@ import numpy as np
 
 from layerpool.models.interface import ByteArray
 
-# A huge page fault stalls the event loop for milliseconds on some virtual machines, which only
-# pays for large layers.
-MIN_HUGE_PAGE_MAPPING_BYTES = 256 * 2**20
 HUGE_PAGE_BYTES = 2 * 2**20
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 POPULATE_CHUNK_BYTES = 2 * 2**20  # a call holds the process's memory map lock
@@ -122,14 +119,17 @@ def _load_kernel32() -> ctypes.CDLL:
 
 
 def map_array(size_bytes: int) -> ByteArray:
-    """Return zeroed pages that become resident when written, and are returned when dropped."""
+    """Return zeroed pages that become resident when written, and are returned when dropped.
+
+    Kernels read huge pages faster; see journal/single-stream.md.
+    """
     if sys.platform == "win32":
         return np.frombuffer(mmap.mmap(-1, size_bytes), np.uint8)
     if sys.platform != "linux":
         return np.frombuffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), np.uint8)
     memory = _LinuxMapping(-1, size_bytes, flags=mmap.MAP_PRIVATE)
     memory.update_release_queue()
-    memory.set_huge_pages(size_bytes >= MIN_HUGE_PAGE_MAPPING_BYTES)
+    memory.set_huge_pages(True)
     return np.frombuffer(memory, np.uint8)
 
 
