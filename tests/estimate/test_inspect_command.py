@@ -13,9 +13,16 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.llama.inspection import inspect_source
 from layerpool.models.llama.manifest import derive_manifest
 from layerpool.models.reference import generate_reference
+from layerpool.protocol.messages import ModelProbeRequest
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.worker.probes.model import run_model_probe
 from tests.conftest import WORKER_MEMORY_BYTES
-from tests.models.llama.checkpoints import QUANTIZABLE_SETTINGS, generate_tensors, write_checkpoint
+from tests.models.llama.checkpoints import (
+    QUANTIZABLE_SETTINGS,
+    QWEN_EXPERT_SETTINGS,
+    generate_tensors,
+    write_checkpoint,
+)
 
 
 @pytest.fixture
@@ -81,6 +88,15 @@ def test_drained_worker_is_not_counted(local_pool, checkpoint, tmp_path):
     assert "16 streams: " in output
 
 
+def test_mixture_of_experts_is_estimated(start_pool, tmp_path):
+    pool, settings = start_pool(workers=1), QWEN_EXPERT_SETTINGS
+    source = write_checkpoint(tmp_path / "experts", settings, generate_tensors(settings))
+    options = ("--quantize", "int8", "--streams", 8, "--cluster", pool.cluster_path)
+    exit_code, output = run_inspect(tmp_path, source, *options)
+    assert exit_code == 0, output
+    assert "8 streams: " in output
+
+
 def test_probe_measures_the_costs_of_a_synthetic_model(start_pool):
     pool = start_pool(workers=1)
     manifest = pool.model.manifest
@@ -111,6 +127,13 @@ def test_invalid_manifests_stop_no_worker(start_pool, checkpoint):
     assert get_error() == ""
     assert pool.get_pid("desk-0") == pid
     pool.check_processes()
+
+
+def test_worker_without_free_memory_is_not_probed(checkpoint):
+    request = ModelProbeRequest(7, inspect_source(checkpoint, None).manifest)
+    result = run_model_probe(request, 1, 1.0, 10**7, lambda: None)
+    assert (result.probe_id, result.costs) == (7, None)
+    assert result.error.endswith("and 10 MB are free")
 
 
 def test_missing_pool_is_an_error_only_with_a_load(checkpoint, tmp_path):

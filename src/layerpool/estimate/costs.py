@@ -65,13 +65,7 @@ def linearize_costs(node_costs: list[ModelCosts], shape: MicrobatchShape) -> Poo
 
 
 def _find_intercept_s(curve: CostCurve, token_count: float) -> float:
-    """Return the higher fixed cost of two secants, so that smaller microbatches are not too cheap.
-
-    A dense layer's curve is convex, since memory bounds few tokens. That of experts is concave.
-    """
-    high_count = max(2 * token_count, MIN_SECANT_TOKEN_COUNT)
-    high_s, intercepts_s = interpolate_curve(curve, high_count), [MIN_DURATION_S]
-    for low_count in (1, max(token_count / 2, 1)):
-        low_s = interpolate_curve(curve, low_count)
-        intercepts_s.append(low_s - max(high_s - low_s, 0.0) / (high_count - low_count) * low_count)
-    return max(intercepts_s)
+    """Return the fixed cost of the secant from one token, as the pool's speed probes measure it."""
+    end_count, start_s = max(2 * token_count, MIN_SECANT_TOKEN_COUNT), interpolate_curve(curve, 1)
+    slope_s = max(interpolate_curve(curve, end_count) - start_s, 0.0) / (end_count - 1)
+    return max(start_s - slope_s, MIN_DURATION_S)

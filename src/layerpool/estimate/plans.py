@@ -38,6 +38,7 @@ class PlannedPipeline:
                 disk_layers=layers,
                 cache_backlogs={},
                 round_trip_s=worker.round_trip_s,
+                switch=worker.switch,
             )
             for worker in workers
         }

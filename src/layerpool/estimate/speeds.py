@@ -14,10 +14,16 @@ from layerpool.estimate.plans import PlannedPipeline
 from layerpool.estimate.queueing import RequestLoad, count_waiting_requests
 from layerpool.planner.cost_model import CostModel
 from layerpool.planner.estimation.load import Load
-from layerpool.planner.interface import Routes
+from layerpool.planner.interface import PipelineTiming, Routes, Stages
 from layerpool.planner.packing import count_max_tokens
-from layerpool.scheduler.prompt_route import MAX_CHUNK_TOKENS, MIN_CHUNK_TOKENS
+from layerpool.scheduler.prompt_route import (
+    MAX_CHUNK_TOKENS,
+    MIN_CHUNK_TOKENS,
+    predict_bottleneck_s,
+)
 
+JOB_OVERHEAD_S = 0.0013  # of the event loop for each job; see journal/single-stream.md
+REQUEST_OVERHEAD_S = 0.06  # HTTP, the admission and the handover; see journal/capacity-estimate.md
 SEARCH_COUNT = 2  # the size of a microbatch depends on the plan, and the plan on its cost
 
 
@@ -55,34 +61,43 @@ def estimate_speeds(pipeline: PlannedPipeline, load: RequestLoad) -> Speeds:
     )
 
 
-def _create_model(pipeline: PlannedPipeline, shape: MicrobatchShape, load: Load) -> CostModel:
-    node_costs = [worker.costs for worker in pipeline.workers if worker.costs]
-    return pipeline.create_model(linearize_costs(node_costs, shape), load)
+def _create_model(
+    pipeline: PlannedPipeline, shape: MicrobatchShape, load: Load, stage_count: int
+) -> CostModel:
+    costs = linearize_costs([worker.costs for worker in pipeline.workers if worker.costs], shape)
+    batch_s = costs.cost.batch_s + JOB_OVERHEAD_S * stage_count / pipeline.manifest.layer_count
+    cost = msgspec.structs.replace(costs.cost, batch_s=batch_s)
+    return pipeline.create_model(costs._replace(cost=cost), load)
 
 
 def _search_plan(pipeline: PlannedPipeline, load: RequestLoad, token_count: int) -> _Plan:
     prompt_ratio = load.prompt_tokens / load.output_tokens
     planned_load = Load(load.stream_count, prompt_ratio, load.context_tokens)
 
-    def create_model(stage_count: int, has_prompt_route: bool) -> CostModel:
+    def create_model(stage_count: int) -> CostModel:
         row_count = max(load.stream_count / stage_count, 1)
         shape = MicrobatchShape(
             row_count, load.context_tokens, row_count * prompt_ratio, load.prompt_tokens / 2
         )
-        return _create_model(pipeline, shape, planned_load)
+        return _create_model(pipeline, shape, planned_load, stage_count)
 
-    model = create_model(len(pipeline.workers), False)
+    model = create_model(min(len(pipeline.workers), pipeline.manifest.layer_count))
     for _ in range(SEARCH_COUNT):
         routes = pipeline.search_routes(model, token_count)
-        model = create_model(len(routes.decode), bool(routes.prompt))
+        model = create_model(len(routes.decode))
     return _Plan(model, routes)
+
+
+def _get_idle_timing(
+    pipeline: PlannedPipeline, stages: Stages, shape: MicrobatchShape
+) -> PipelineTiming:
+    model = _create_model(pipeline, shape, Load(1, 0.0, 0.0), len(stages))
+    return model.get_timings(Routes(stages), np.ones(len(model.nodes)))[0]
 
 
 def _predict_single_gap_s(pipeline: PlannedPipeline, routes: Routes, load: RequestLoad) -> float:
     shape = MicrobatchShape(1, load.context_tokens, 0, 0)
-    model = _create_model(pipeline, shape, Load(1, 0.0, load.context_tokens))
-    [timing] = model.get_timings(Routes(routes.decode), np.ones(len(model.nodes)))
-    return timing.predict_cycle_s(1, 1, 0)
+    return _get_idle_timing(pipeline, routes.decode, shape).predict_cycle_s(1, 1, 0)
 
 
 def _predict_prompt_s(pipeline: PlannedPipeline, routes: Routes, load: RequestLoad) -> float:
@@ -91,18 +106,17 @@ def _predict_prompt_s(pipeline: PlannedPipeline, routes: Routes, load: RequestLo
     def predict_duration_s(chunk_count: int) -> float:
         chunk_size = load.prompt_tokens / chunk_count
         shape = MicrobatchShape(0, 0, chunk_size, load.prompt_tokens / 2)
-        model = _create_model(pipeline, shape, Load(1, 0.0, load.context_tokens))
-        stages = routes.prompt or routes.decode
-        [timing] = model.get_timings(Routes(stages), np.ones(len(model.nodes)))
-        interval_s = max(
-            timing.cost.predict_duration_s(chunk_size, 0) * timing.bottleneck_factor,
-            chunk_size * timing.slowest_hop_token_s,
-        )
+        timing = _get_idle_timing(pipeline, routes.prompt or routes.decode, shape)
+        interval_s = predict_bottleneck_s(timing, chunk_size, 0)
         return timing.predict_cycle_s(1, chunk_size, 0) + (chunk_count - 1) * interval_s
 
     sizes = np.geomspace(MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS, 5)
     prompt_s = min(predict_duration_s(math.ceil(load.prompt_tokens / size)) for size in sizes)
-    return prompt_s + _predict_single_gap_s(pipeline, routes, load) * bool(routes.prompt)
+    return (
+        REQUEST_OVERHEAD_S
+        + prompt_s
+        + _predict_single_gap_s(pipeline, routes, load) * bool(routes.prompt)
+    )
 
 
 def _predict_loaded_times_s(

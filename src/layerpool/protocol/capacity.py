@@ -26,6 +26,7 @@ class WorkerCapacity(msgspec.Struct, frozen=True, kw_only=True):
     memory_bytes: int  # for weights and cache
     link_bytes_per_s: float  # 0 until it is measured
     round_trip_s: float
+    switch: str = ""
     costs: ModelCosts | None
     error: str = ""  # why `costs` is None
 

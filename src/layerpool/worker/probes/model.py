@@ -28,7 +28,7 @@ from layerpool.protocol.capacity import ModelCosts
 from layerpool.protocol.messages import ModelProbeRequest, ModelProbeResult
 from layerpool.worker.probes.speed import select_durations
 
-PROBE_MEMORY_BYTES = 105 * 10**6  # the weights, the cache and the buffers of one forward pass
+PROBE_MEMORY_BYTES = 125 * 10**6  # the weights, the cache and the buffers of one forward pass
 CACHE_BYTES = 16 * 2**20
 MAX_ENTRY_BYTES = 2**17  # of one token's activations, and of its cache entry
 TOKEN_COUNTS = (1, 2, 4, 8, 16, 32, 64, 128)
