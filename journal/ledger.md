@@ -86,8 +86,7 @@ The first version passed F4 to F6, R1, R15 and U4 on real processes. Random hist
 | A client left a gateway that was frozen for 3 s | The close counted as the client's, and the resume was cut short | A close right after a freeze is an interruption. |
 | Each waiting call polled four times a second | A quarter of the event loop in a burst of 3,000 admissions | One timer. |
 
-A gateway that dies between an admission's commit and its status line leaves a request whose id no client has. A second commit would
-only move that window; closing it needs an idempotency key.
+A gateway that dies between an admission's commit and its status line: see [pending ids](pending-ids.md).
 
 ## Measurements
 

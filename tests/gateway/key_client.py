@@ -5,6 +5,7 @@ import re
 
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.events import read_event, read_json
+from tests.gateway.fakes import wait_until
 
 PROMPT_TOKEN_COUNT = 3
 RESPONSE_PROMPT_TOKEN_COUNT = len("user: abc\n")
@@ -33,6 +34,12 @@ async def read_deltas(stream, token_count):
     async with asyncio.timeout(30):
         while (await read_event(stream)).get("token_index") != token_count - 1:
             pass
+
+
+async def wait_for_grant(gateway, stream):
+    """With a daily limit, the first grant follows the status line."""
+    request_id, streams = get_request_id(stream), gateway.backend.streams
+    await wait_until(lambda: any(x.request.request_id == request_id for x in reversed(streams)))
 
 
 async def wait_for_result(read_result, expected):
@@ -77,6 +84,7 @@ class KeyClient:
         gateway.backend.token_limit = token_count
         self._streams.append(stream := await self.post_completion(gateway, stream=True, **fields))
         assert stream.status == 200, await stream.text()
+        await wait_for_grant(gateway, stream)
         for token_index in range(token_count):
             assert (await read_event(stream))["choices"][0]["token_index"] == token_index
         return stream

@@ -18,6 +18,7 @@ from tests.gateway.key_client import (
     count_open_streams,
     get_request_id,
     read_error_code,
+    wait_for_grant,
     wait_for_result,
 )
 
@@ -225,6 +226,7 @@ async def test_deletion_reserves_the_grant_of_a_stream_until_its_gateway_has_sto
     first, second = gateways
     second.backend.token_limit = 0
     stream = await client.post_response(second, stream=True)
+    await wait_for_grant(second, stream)
     await second.ledger_host.disconnect_gateway(second)
     await read_json(client.session.delete(f"{first.url}/v1/responses/{get_request_id(stream)}"))
     second.backend.token_limit = 50
@@ -355,7 +357,6 @@ async def test_status_of_a_resume_precedes_the_search_for_stop_strings(
         assert (await read_events(resume))[-2]["choices"][0]["token_index"] == 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the admission sets is_id_sent")
 async def test_stream_whose_status_was_never_sent_reserves_nothing(
     start_gateway, create_client, short_gateway_timeout, monkeypatch
 ):

@@ -164,7 +164,8 @@ class History:
         for index in range(start, max(end, start + 1), REPORT_TOKEN_COUNT):
             chunk = create_chunk(index, min(index + REPORT_TOKEN_COUNT, end), facts.logprob_bytes)
             status = generation.status if chunk.end_token_index == end else "partial"
-            report = Report(request_id, generation.serial, status, chunk, failure=Failure("", ""))
+            fields = {"failure": Failure("", ""), "is_id_sent": facts.is_acknowledged}
+            report = Report(request_id, generation.serial, status, chunk, **fields)
             self.harness.apply_report(gateway_id, report)
 
     def send_admission(self, gateway_id, admit):
@@ -225,6 +226,7 @@ class History:
             serial=next(self.ids),
             is_background=self.random.random() < 0.25,
             is_id_sent=self.random.random() < 0.8,
+            is_id_pending=len(self.requests) % 3 == 0,
         )
         length, logprob_bytes = self.random.randint(1, 800), self.random.choice([0, LOGPROB_BYTES])
         self.requests[request_id] = RequestFacts(

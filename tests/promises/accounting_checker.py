@@ -106,12 +106,14 @@ def has_timed_out(request, exchange):
 
 
 def may_hold_reservation(request, refusal, window):
-    """An interrupted stream keeps it until its release. Without a status it may be interrupted."""
+    """An interrupted stream keeps it until its release. Without a status, only while it is open."""
     first, last = request.exchanges[0], request.exchanges[-1]
     if first.status not in (None, 200) or first.sent_s > refusal.ended_s:
         return False
     if first.url == window.url and first.sent_s > window.start_s:
         return False
+    if first.status is None:
+        return first.url != window.url and first.ended_s > refusal.sent_s - DISCONNECTION_TIME_S
     if request.released_s is not None:
         return request.released_s > refusal.sent_s
     is_interrupted = last.ending != "done" and (last.ending != "closed" or last is not first)

@@ -111,6 +111,16 @@ def test_reservation_after_a_power_loss(released_s, sent_s, expected):
 
 
 @pytest.mark.parametrize(
+    "url, ended_s, expected",
+    [("a", 102.0, False), ("a", 130.0, False), ("b", 102.0, False), ("b", 119.0, True)],
+)
+def test_request_without_a_status_holds_a_reservation_only_while_it_is_open(url, ended_s, expected):
+    request = Request({}, None, [Exchange(url, 100.0, ending="broken", ended_s=ended_s)])
+    refusal = Exchange("b", 120.0, status=429, error_code="daily_tokens_reserved", ended_s=120.0)
+    assert may_hold_reservation(request, refusal, Window("power_loss", 101, 130, "a")) == expected
+
+
+@pytest.mark.parametrize(
     "statuses, audit_statuses, store_keys, expected",
     [
         ([404, 503], [404], [], []),

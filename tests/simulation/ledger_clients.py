@@ -29,6 +29,8 @@ class LedgerClient(Client):
         super().__init__(pool, generator, max_tokens)
         self.prompt, self.key_id = self._body.prompt, self._key.id
         self.may_lose_reservation = False  # it has closed a connection, or released its request
+        self.has_body = False  # it has received more than a status line with the id
+        self.was_closed = False  # by the ledger, before it had a body
         self._checker = pool.ledger_checker
         self._max_tokens = max_tokens
         self._usage = None
@@ -113,6 +115,7 @@ class LedgerClient(Client):
                         self._check_event(json.loads(line.removeprefix("data: ")))
 
     def _check_event(self, event):
+        self.has_body |= "error" not in event
         if "error" in event:
             self._check_error(event["error"])
         elif event["choices"]:
@@ -157,7 +160,8 @@ class LedgerClient(Client):
             if self.request_id is not None:
                 is_exempt = self.request_id in self._checker.exempt_ids
                 is_justified &= self.may_lose_reservation or is_exempt
-                is_justified &= code != "concurrency_limit_exceeded" and not self.is_background
+                is_justified &= code != "concurrency_limit_exceeded"
+                is_justified &= self.was_closed or not self.is_background
             if not is_justified:
                 pool.clock.fail("unjustified refusal", f"{self.request_id} got {error}")
             self.is_done |= self._random.random() < 0.3
@@ -209,7 +213,7 @@ class BackgroundClient(LedgerClient):
         state = self._checker.states.get(self.request_id)
         if self.request_id is None or self._is_deleted:
             action = "poll"
-        elif action == "wait" and state and state.phase not in FINAL_PHASES:
+        elif action == "wait" and self.has_body and state and state.phase not in FINAL_PHASES:
             return
         self._sent_actions.add(action)
         self._pool.counts[f"background_{action}"] += 1
@@ -225,10 +229,13 @@ class BackgroundClient(LedgerClient):
                 cursor = OPENING_EVENT_COUNT + self.token_count - 1
                 await self._read_events(responses._generate_events(generation, cursor))
             else:
+                await responses.wait_for_stored_id(generation)
+                self.has_body = not generation.is_id_pending
                 body = await responses.collect_response(generation, registry.is_paused(generation))
                 self._check_object(body, is_final=action == "cancel")
 
     def _check_event(self, event):
+        self.has_body |= "token_index" in event
         if event["type"] == "error":
             self._check_error(event["error"])
         elif "token_index" in event:
@@ -259,6 +266,9 @@ class BackgroundClient(LedgerClient):
                 pool.clock.fail("final state", f"{self.request_id} is {status} after its end")
         elif status == "cancelled" and "cancel" in self._sent_actions:
             self._check_result(status, len(token_ids))
+        elif status == "failed" and self.was_closed:
+            self._check_result(status, len(token_ids))
+            self.is_done = True
         elif status in ("completed", "incomplete") and token_ids == self.expected_token_ids:
             usage = body["usage"]
             cached_count = usage["input_tokens_details"]["cached_tokens"]

@@ -233,6 +233,8 @@ class LedgerChecker:
             self._fail("retraction", f"{request_id} was {old}, and is {new}")
         elif new.reserved_count < old.reserved_count and new.phase not in FINAL_PHASES:
             client = self._clients.get(request_id)
+            if client and new.is_id_pending and not client.has_body:
+                client.may_lose_reservation = client.was_closed = True
             if client and not client.may_lose_reservation and request_id not in self.exempt_ids:
                 self._fail("reservation", f"{request_id} was {old}, and is {new}")
 

@@ -61,7 +61,7 @@ async def wait_with_whitespace(
     """Return the result of `work`. The request must then end with `send_json_when_ready`."""
 
     async def send_whitespace() -> None:
-        await _start_response(request, request_id)
+        await start_response(request, request_id)
         await _write_data(request, b" ")
 
     return await _wait_with_keep_alive(request, work, send_whitespace)
@@ -113,13 +113,13 @@ async def send_json_when_ready(
     if content is not None and len(content) <= MAX_WRITE_BYTES and _STARTED_RESPONSE not in request:
         headers = {_ID_HEADER: request_id}
         return web.Response(body=content, headers=headers, content_type="application/json")
-    await _start_response(request, request_id, None if content is None else len(content))
+    await start_response(request, request_id, None if content is None else len(content))
     async for data in encode_pieces(pieces):
         await _write_data(request, data)
     return request[_STARTED_RESPONSE]
 
 
-async def _start_response(
+async def start_response(
     request: web.Request, request_id: str | None, content_length: int | None = None
 ) -> None:
     """Send the status 200, unless it was sent."""

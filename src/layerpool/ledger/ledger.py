@@ -4,6 +4,7 @@ Invariants (journal/ledger.md):
 - A gateway sends no token beyond its grant, which is within the request's reservation.
 - A key's used and reserved tokens stay within its daily limit.
 - A request is charged its reported tokens, or the grant of a gateway that has not reported.
+- A request with a pending id gets no grant, and holds nothing once its gateway is lost.
 - A final phase is set once, together with the output's length and its cached token count.
 """
 
@@ -135,6 +136,7 @@ class RequestLedger:
                 max_tokens=max_tokens,
                 is_background=admit.is_background,
                 is_id_sent=admit.is_id_sent,
+                is_id_pending=admit.is_id_pending,
                 prompt_usage=choice.prompt_usage,
                 admitted_s=self.clock.uptime_s,
                 reserved_count=max_tokens,
@@ -185,7 +187,7 @@ class RequestLedger:
 
     def cancel_request(self, request: Request) -> None:
         """Clients see only the stored tokens of a background request, so none has more."""
-        if request.state.is_background and request.state.phase in STARTED_PHASES:
+        if request.state.is_background and request.accepts_tokens:
             self._end_request(request, RequestPhase.CANCELLED)
 
     def delete_request(self, request: Request) -> None:
@@ -255,6 +257,9 @@ class RequestLedger:
             request.watcher_ids.discard(gateway_id)
             if report.is_watched:
                 request.watcher_ids.add(gateway_id)
+            if report.is_id_sent and previous.is_id_pending:
+                self._confirm_id(request)
+                needs_update = True
             self._apply_status(gateway_id, request, report)
         needs_update |= request.state.phase is not previous.phase
         if request.state.phase is RequestPhase.COMPLETED and previous.phase not in FINAL_PHASES:
@@ -276,6 +281,23 @@ class RequestLedger:
         if report.status == "running" and report.pipeline_id not in (None, state.pipeline_id):
             request.update_state(pipeline_id=report.pipeline_id)
         return request.append_tokens(report.chunk)
+
+    def _confirm_id(self, request: Request) -> None:
+        """A closed background request starts if its key has room for all of it, or fails."""
+        request.update_state(is_id_pending=False)
+        state = request.state
+        if not state.is_background:
+            return
+        self._schedule_assignment()
+        if state.phase is not RequestPhase.CLOSED:
+            return
+        if self.accounts.count_free_tokens(state.key_id) >= state.max_tokens:
+            request.update_state(reserved_count=state.max_tokens)
+            request.set_phase(RequestPhase.WAITING)
+        else:
+            failure = self.accounts.explain_token_shortage(state.key_id, 0, state.max_tokens)
+            request.update_state(failure=failure)
+            request.set_phase(RequestPhase.FAILED)
 
     def _apply_status(self, gateway_id: str, request: Request, report: Report) -> None:
         state = request.state
@@ -323,7 +345,7 @@ class RequestLedger:
     def _stop_unread_request(self, request: Request, is_interrupted: bool) -> None:
         state = request.state
         if state.phase in STARTED_PHASES and not state.grants:
-            keeps_reservation = is_interrupted and state.is_id_sent
+            keeps_reservation = is_interrupted and state.is_id_sent and not state.is_id_pending
             request.set_phase(
                 RequestPhase.INTERRUPTED if keeps_reservation else RequestPhase.CLOSED
             )
@@ -331,7 +353,7 @@ class RequestLedger:
     def _raise_grants(self, request: Request) -> bool:
         """Return whether a grant or the refusal has changed."""
         state = request.state
-        if state.phase is not RequestPhase.RUNNING:
+        if state.phase is not RequestPhase.RUNNING or state.is_id_pending:
             return False
         reserved_count = state.reserved_count
         granted_count = min(state.token_count + GRANT_TOKEN_COUNT, state.max_tokens)
@@ -389,7 +411,7 @@ class RequestLedger:
                 del self._gateways[gateway_id]
             for request in list(self.requests.values()):
                 is_lost = gateway_id in request.state.grants and gateway_id not in request.serials
-                if is_lost and not request.state.is_background:
+                if is_lost and (request.state.is_id_pending or not request.state.is_background):
                     if gateway.failure_s < request.closed_s and len(request.state.grants) == 1:
                         request.update_state(is_id_sent=False)  # its client resumed, and then left
                     request.remove_grant(gateway_id, is_lost=True)
@@ -406,7 +428,9 @@ class RequestLedger:
         requests = [
             request
             for request in self.requests.values()
-            if request.state.is_background and request.state.phase in STARTED_PHASES
+            if request.state.is_background
+            and request.state.phase in STARTED_PHASES
+            and not request.state.is_id_pending
         ]
         counts = Counter(gateway_id for x in requests for gateway_id in x.state.grants)
         for request in requests if usable_ids else ():

@@ -29,7 +29,7 @@ _NEXT_PHASES: dict[RequestPhase, set[RequestPhase]] = {
         RequestPhase.COMPLETED,
         RequestPhase.DELETED,
     },
-    RequestPhase.CLOSED: {RequestPhase.WAITING, RequestPhase.COMPLETED, RequestPhase.DELETED},
+    RequestPhase.CLOSED: {RequestPhase.WAITING, *FINAL_PHASES, RequestPhase.DELETED},
     **{phase: {RequestPhase.DELETED} for phase in FINAL_PHASES},
     RequestPhase.DELETED: set(),
 }
@@ -135,4 +135,5 @@ class Request:
         assert state.token_count <= state.max_tokens >= state.reserved_count
         assert all(count <= state.reserved_count for count in state.grants.values())
         assert not (state.grants and state.phase in (*STOPPED_PHASES, *FINAL_PHASES))
-        assert not (state.is_background and state.phase in STOPPED_PHASES)
+        assert not (state.is_background and state.phase in STOPPED_PHASES) or state.is_id_pending
+        assert not (state.is_id_pending and any(state.grants.values()))

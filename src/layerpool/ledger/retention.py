@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from layerpool.ledger.layout import DAY_S, Head
 from layerpool.ledger.requests import Request
-from layerpool.protocol.ledger import FINAL_PHASES
+from layerpool.protocol.ledger import FINAL_PHASES, RequestPhase
 from layerpool.settings import PoolSettings
 
 ACTIVITY_STEPS_PER_RETENTION = 6  # a read restarts the retention time at most this often in it
@@ -39,7 +39,7 @@ class RetentionClock:
         state, logged = request.state, request.logged_state
         has_new_phase = logged is None or logged.phase is not state.phase
         if state.is_background:
-            if has_new_phase and state.phase in FINAL_PHASES:
+            if has_new_phase and state.phase in (*FINAL_PHASES, RequestPhase.CLOSED):
                 request.update_state(activity_s=self.uptime_s)
         elif has_new_phase or self.is_activity_outdated(request):
             request.update_state(activity_s=self.serving_s)

@@ -22,7 +22,7 @@ class RequestPhase(StrEnum):
     WAITING = "waiting"  # for a slot of its key's concurrency limit
     RUNNING = "running"  # has a slot; it is in the queue until its first token
     INTERRUPTED = "interrupted"  # by the pool, so it keeps its reserved tokens
-    CLOSED = "closed"  # by its client; a resume needs a new reservation
+    CLOSED = "closed"  # by its client, or with a pending id; a resume needs a new reservation
     COMPLETED = "completed"
     CANCELLED = "cancelled"  # only background requests
     FAILED = "failed"  # only background requests
@@ -71,6 +71,8 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     # grows in steps, it waits at the daily limit, and only its batch deletes it.
     is_batch_line: bool = False
     is_id_sent: bool = False  # a client may resume it, so an interruption keeps the reservation
+    # No gateway has reported that a client has its id. It has no grant, and closes if it is lost.
+    is_id_pending: bool = False
     prompt_usage: Usage = Usage()  # `request_count` and `prompt_token_count` of this choice
     admitted_s: float = 0.0  # on the ledger's uptime clock
     activity_s: float = 0.0  # on the clock of its retention
@@ -111,6 +113,7 @@ class Report(Record, frozen=True):
     is_watched: bool = False  # a client streams this background request from the gateway
     failure: Failure | None = None
     choice_count: int = 1  # they resume together, and share the key's remaining tokens
+    is_id_sent: bool = False  # a client of this gateway has the request's id
 
 
 class Reports(Message, frozen=True):
@@ -171,6 +174,7 @@ class Admit(Record, frozen=True, tag=True):
     is_background: bool = False
     is_id_sent: bool = False
     checked_choice_count: int = 1
+    is_id_pending: bool = False  # the gateway will report when it has sent the id
 
 
 class Access(Record, frozen=True, tag=True):

@@ -9,6 +9,7 @@ from aiohttp import web
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import (
     send_json_when_ready,
+    start_response,
     wait_with_interim_responses,
     wait_with_whitespace,
 )
@@ -23,7 +24,7 @@ from layerpool.gateway.rejections import IS_ADMITTED
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.errors import RequestNotFoundError
 from layerpool.gateway.requests.generation import Generation
-from layerpool.gateway.requests.readers import read_tokens, wait_for_stored_end
+from layerpool.gateway.requests.readers import read_tokens, wait_for_stored_end, wait_for_stored_id
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
@@ -91,6 +92,8 @@ async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerato
         event_count += len(events)
         return encode_pieces([p for n, event in numbered_events for p in _encode_event(event, n)])
 
+    if generation.is_id_pending:
+        await wait_for_stored_id(generation)
     async for data in encode_events(builder.create_opening_events()):
         yield data
     try:
@@ -216,6 +219,9 @@ class ResponsesApi:
         self, request: web.Request, generation: Generation
     ) -> web.StreamResponse:
         with self._registry.attach_reader(generation):
+            if generation.is_id_pending:
+                await start_response(request, generation.request_id)
+                await wait_for_stored_id(generation)
             body = collect_response(generation, self._registry.is_paused(generation))
             return await send_json_when_ready(request, generation.request_id, body)
 

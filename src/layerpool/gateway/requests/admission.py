@@ -63,13 +63,16 @@ class Admissions:
         await self._backend.wait_for_silent_workers()
         self._registry.check_model()
         self._registry.table.check_memory(key.id)
+        is_background = isinstance(body, ResponseBody) and body.background
         admit = Admit(
             key.id,
             self.assign_pipelines(encoded_records),
             next(self._context.serials),
             self._backend.get_queue_limit(),
-            is_background=isinstance(body, ResponseBody) and body.background,
+            is_background=is_background,
             is_id_sent=body.stream,
+            # Any other request costs its key nothing more after the loss of this gateway.
+            is_id_pending=is_background or (body.stream and key.max_tokens_per_day is not None),
         )
         generations = [Generation(record, self._context) for record, _ in encoded_records]
         await self._store_request(admit, generations)

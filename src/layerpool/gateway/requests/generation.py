@@ -92,6 +92,7 @@ class Generation:
         self._cached_token_count: int | None = None  # if this gateway got the first token
         self._pipeline_id: int | None = None
         self._stream: TokenStream | None = None
+        self._is_id_sent = True  # a client that names the request has its id
         self._is_new = False  # no leader can have a token of it
         self._restore_task: asyncio.Task[None] | None = None
         self._retry_s = -math.inf
@@ -110,6 +111,10 @@ class Generation:
     @property
     def has_ended(self) -> bool:
         return self.phase in (*FINAL_PHASES, RequestPhase.DELETED)
+
+    @property
+    def is_id_pending(self) -> bool:
+        return self.state is not None and self.state.is_id_pending and not self.has_ended
 
     @property
     def is_unconfirmed(self) -> bool:
@@ -159,6 +164,13 @@ class Generation:
     def begin_admission(self, serial: int) -> None:
         """The ledger takes the admission as a report with the status `running`."""
         self.status, self.serial, self._is_new = "running", serial, True
+        self._is_id_sent = False
+
+    def confirm_id(self) -> None:
+        """Call this once the status line and the header with the id are written."""
+        self._is_id_sent = True
+        if self.is_id_pending:
+            self.set_status(self.status)
 
     def start_computation(self) -> None:
         """Ask for a grant, unless the request runs, has ended, or is the ledger's to start."""
@@ -169,6 +181,8 @@ class Generation:
     def stop_computation(self, is_interrupted: bool) -> None:
         if self.status == "running" and not self._is_background:
             self.set_status("interrupted" if is_interrupted else "closed")
+        elif self.is_id_pending and self._is_background and not self._is_id_sent:
+            self.set_status("abandoned")
 
     def end_readers(self, error: ApiError, is_interrupted: bool = False) -> None:
         """Also stops an interactive request, which stays resumable."""
@@ -251,6 +265,7 @@ class Generation:
                 self.watcher_count > 0,
                 self._failure,
                 self.record.choice_count,
+                self._is_id_sent,
             )
             for index in range(start, max(end, start + 1), step)
         ]
@@ -336,7 +351,8 @@ class Generation:
             return
         if self.status != "abandoned" and not self.has_ended:
             self._granted_count = update.granted_count
-            self.status = "running" if update.granted_count else "closed"
+            is_pending = update.state is not None and update.state.is_id_pending
+            self.status = "running" if update.granted_count or is_pending else "closed"
 
     def lacks_stored_tokens(self) -> bool:
         """Add the stored tail if possible. An open stream delivers all tokens itself."""

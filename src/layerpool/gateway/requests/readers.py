@@ -11,6 +11,7 @@ from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.openai.text import FinishReason
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.output import MAX_BATCH_VALUE_COUNT
+from layerpool.ledger.client import CALL_TIMEOUT_S
 
 END_TIMEOUT_S = 1.0  # for which an answer's end waits until its usage is stored
 
@@ -24,7 +25,9 @@ async def read_tokens(
     """Yield the output from index 0 in batches, or raise `ApiError`.
 
     With `end_count`, the iteration ends after that many tokens, which must be visible.
+    A stream's client must already have the status line.
     """
+    generation.confirm_id()
     record, output, shares = generation.record, generation.output, generation.loop_shares
     key_id, token_cost = record.request.api_key_id, record.request.values_per_token
     await shares.wait_for_time(key_id, REQUEST_COST + record.value_count // VALUES_PER_COST_UNIT)
@@ -57,6 +60,18 @@ async def read_tokens(
             if decoder.finish_reason is not None:
                 await generation.call_classifier.classify_answer("".join(texts), key_id)
         yield batch
+
+
+async def wait_for_stored_id(generation: Generation) -> None:
+    """Call this between the status line and the body: a request with a body must not be closed.
+
+    Without the ledger, the body follows anyway. The next read then confirms the id.
+    """
+    generation.confirm_id()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(CALL_TIMEOUT_S):
+            while generation.is_id_pending and generation.error is None:
+                await generation.wait_for_change()
 
 
 async def wait_for_stored_end(choices: list[Generation], needs_usage: bool) -> None:
