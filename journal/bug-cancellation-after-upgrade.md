@@ -20,5 +20,9 @@ prompt cancellation could lose sent tokens. Its usage is no bound either: a clea
 that a crash after a periodic save would not. So any token up to `max_tokens` may have been sent, and no fix exists. The expected failure is
 `test_cancellation_stops_a_response_from_before_an_upgrade`.
 
-**Test.** `test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade` in
-`tests/gateway/test_background_responses.py`.
+**With the ledger.** Its first version cancelled at once, and lost those tokens again. The migration now stores `initial_sent_count`, and the gateway
+waits for that many tokens before it cancels. It is exact for 0.4.0. For earlier releases it is the stored count plus one grant, a compromise between
+the two faults above: the measured lag was at most 58 tokens, and a longer one needs a store outage at the upgrade. A stall ends the wait, so a
+cancellation also works without workers.
+
+**Tests.** `test_cancellation_*` in `tests/upgrade/test_old_records.py`.

@@ -42,7 +42,8 @@ although G25 promises that they continue. For a key without a daily limit the gr
 its grants at once after a failed commit. A slow commit does not trigger this. A review showed the price on a full disk: 4,000 tokens
 received, SIGTERM, 256 charged. 0.4.0 had a preallocated side file for usage. The store now keeps a reserve file instead, deletes it at
 the first `SQLITE_FULL`, and admits nothing until it has the file again. That covers all of the ledger's writes with one mechanism.
-The gap remains once the reserve is used up, or if writes fail for another cause.
+Once the reserve is used up, or if writes fail for another cause, the gateway writes those grants to a preallocated file, and its successor has
+them charged. That costs no write while the store works. A file of the ledger would not do: its coordinator may never run the ledger again.
 
 **`cached_tokens` has one value.** It is the one figure of an answer that a second computation does not reproduce. The ledger keeps
 the first report. If a request resumes before any is stored, the ledger fixes 0. So a gateway can always send 0 without waiting, and

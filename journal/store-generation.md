@@ -65,6 +65,29 @@ advanced to a generation that the original lacked. A worker that is asked for a 
 generation first. The confirmation was immediate once all known workers had reported, so a worker that started beside both copies chose one at random.
 It now always takes 1 s.
 
+`confirm --replace` sometimes answered that the store was outdated. A peer had raised the generation of the new era first, and the
+synchronization returned on the failed write with its old state. It now repeats until it has decided.
+
+## A worker that has confirmed an image
+
+A worker that was off confirms an image, follows it, and later stopped the current store, although the image had done nothing.
+
+| Option | Result |
+| --- | --- |
+| Ignore a foreign generation with a lower number | Rejected: an image that has run for longer would ignore the real store's workers. |
+| Count no start as a generation | Rejected: a start is the only evidence for the first 10 s of requests. |
+| **Each generation names its last change. A store with that change and a later one accepts it** | Chosen. |
+
+Such a store has all that the other has, and more, so at most one of two copies accepts the other. If both have had a request or a change of access, both
+still stop: each has acknowledged writes that the other lacks.
+
+## Enrollment without a quorum
+
+A coordinator that has lost its disk must enroll before the store can have a quorum, so the token is checked against a copy of the policy, which an image
+has from before the revocation. Requiring a known name proves nothing, since the caller states it. Requiring the other peers blocks the recovery from two lost
+disks. Comparing generations would refuse whenever a peer had raised one just before the outage. So each generation lists the revoked
+coordinator tokens, and a coordinator without a quorum believes its workers. It waits for them until 6 s after its start.
+
 ## Still undetected
 
 A copy that no node with a later generation reaches: an image from before the first worker, one that a worker which was off ever since confirms,

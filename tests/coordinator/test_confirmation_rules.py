@@ -145,7 +145,6 @@ def test_worker_of_a_frozen_coordinator_objects_before_another_confirms_an_image
     pool.check_service()
 
 
-@pytest.mark.xfail(strict=True, reason="without a quorum, only the copy of the policy is readable")
 def test_image_without_a_quorum_refuses_a_revoked_coordinator_token(pool):
     create_replicated_pool(pool)
     pool.kill_nodes("c0", "c1")
@@ -163,7 +162,6 @@ def test_image_without_a_quorum_refuses_a_revoked_coordinator_token(pool):
     assert not try_coordinator_enrollment(pool, "is revoked")
 
 
-@pytest.mark.xfail(strict=True, reason="generations of two timelines are not ordered")
 def test_worker_that_has_confirmed_an_image_does_not_stop_the_current_store(pool):
     pool.create_pool("w0", "w1")
     pool.save_image()

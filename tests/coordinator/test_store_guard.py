@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,9 +12,12 @@ from layerpool.coordinator.store_guard import ConfirmStore, StoreGuard, StoreSta
 from layerpool.coordinator.store_history import (
     HISTORY_KEY,
     Generation,
+    StoreHistory,
     read_history,
     sign_generation,
 )
+from layerpool.coordinator.witnesses import WitnessService
+from layerpool.protocol.messages import WitnessReport
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.store.sqlite import SqliteStore
 
@@ -92,3 +96,42 @@ async def test_replacement_succeeds_if_a_worker_reports_meanwhile(store, tmp_pat
     interleaved_store.after_read = report_as_worker
     await asyncio.wait_for(guard.confirm_store(ConfirmStore(is_replacement=True), None), 5)
     assert guard.is_current
+
+
+class WorkerConnection:
+    """A worker's side of the exchange. A frozen coordinator delays each renewal forever."""
+
+    def __init__(self, name, generation, has_frozen_coordinator):
+        self.peer = create_identity(name, "worker", "token")
+        self._report = WitnessReport(sign_generation(generation, AUTHORITY.token_key), b"")
+        self._has_frozen_coordinator = has_frozen_coordinator
+        self._request = None
+
+    def send(self, message):
+        self._request = message
+
+    async def receive_expected(self, message_type):
+        if self._request.needs_confirmation and self._has_frozen_coordinator:
+            await asyncio.Event().wait()
+        return self._report, None
+
+
+async def test_worker_of_a_frozen_coordinator_objects_before_its_renewal(
+    store, tmp_path, monkeypatch
+):
+    """w1 was off since the image, and would confirm it. w0 has seen a later generation."""
+    monkeypatch.setattr("layerpool.coordinator.store_guard.CONFIRMATION_DELAY_S", 0)
+    image = StoreHistory().raise_generation("original")
+    await store.commit({HISTORY_KEY: msgspec.json.encode(image)})
+    guard = create_guard(store, tmp_path, has_peers=False)
+    service = WitnessService(guard, SimpleNamespace(merge_signed_peer_list=lambda content: False))
+    connections = [
+        WorkerConnection("w0", image.raise_generation("original").generation, True),
+        WorkerConnection("w1", image.generation, False),
+    ]
+    tasks = [asyncio.create_task(service.open_session(item)) for item in connections]
+    await tasks[1]
+    await guard._synchronize_state()
+    tasks[0].cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+    assert guard.state is StoreState.OUTDATED

@@ -1,5 +1,6 @@
 """A history contains a generation only if its store has every write from before it."""
 
+import itertools
 import random
 
 from layerpool.coordinator.store_history import (
@@ -26,6 +27,19 @@ def test_copy_contains_exactly_the_generations_of_its_ancestors():
     generations = {history.generation for history, _ in copies[1:]}
     for history, ancestors in copies:
         assert set(filter(history.has_generation, generations)) == ancestors
+
+
+def test_history_accepts_no_generation_with_a_change_that_it_lacks():
+    """Some generations are only starts. Of two copies, at most one accepts the other."""
+    generator, copies = random.Random(0), [(StoreHistory(), frozenset())]
+    for index in range(300):
+        history, changes = generator.choice(copies[-20:])
+        has_changes = generator.random() < 0.4
+        changes |= {index} if has_changes else set()
+        copies.append((history.raise_generation(str(index), has_changes), changes))
+    for (history, changes), (other, other_changes) in itertools.permutations(copies, 2):
+        is_ancestor = other.timelines.keys() <= history.timelines.keys()
+        assert history.has_generation(other.generation) == (is_ancestor or other_changes < changes)
 
 
 def test_image_never_overtakes_the_store_that_continued():

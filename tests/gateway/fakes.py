@@ -5,7 +5,9 @@ import codecs
 import contextlib
 import random
 import socket
+import tempfile
 import time
+from pathlib import Path
 
 import aiohttp
 
@@ -353,6 +355,8 @@ class Gateway:
         """`options` are those of `serve_gateway` and the fields of `PoolSettings`."""
         fields = {x: options.pop(x) for x in PoolSettings.__dataclass_fields__ if x in options}
         self.settings = PoolSettings(stall_timeout_s=stall_timeout_s, **fields)
+        self._directory = tempfile.TemporaryDirectory()
+        self.data_directory = options.pop("data_directory", Path(self._directory.name))
         self.backend = FakeBackend()
         self.store = FaultyStore(store)
         self.api_keys = ApiKeys(self.store)
@@ -368,6 +372,7 @@ class Gateway:
             address,
             https or HttpsSettings(),
             self.settings,
+            self.data_directory,
             **options,
         )
         self._tasks = [asyncio.create_task(server), asyncio.create_task(self.backend.run())]

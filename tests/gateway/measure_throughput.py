@@ -96,7 +96,7 @@ async def measure(directory, connection_count, tokens_per_s, scheme):
     https = create_settings(directory)
     settings = PoolSettings()
     server = asyncio.create_task(
-        serve_gateway(backend, store, model, api_keys, address, https, settings)
+        serve_gateway(backend, store, model, api_keys, address, https, settings, directory)
     )
     ledger_host = FakeLedgerHost()
     gateway = mock.Mock(

@@ -169,6 +169,7 @@ async def test_port_in_use_is_reported(gateway, store):
             address,
             server.HttpsSettings(),
             gateway.settings,
+            gateway.data_directory,
         )
 
 

@@ -243,13 +243,29 @@ async def test_ledger_deletes_old_days_repeatedly(start_gateway, store):
         assert await store.get_prefix(prefixes[92])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the grants were never stored")
 async def test_tokens_sent_without_the_store_count_after_a_restart(start_gateway, client):
     first, token_count = await start_gateway(), 3 * GRANT_TOKEN_COUNT
     stream = await client.open_stream(first, max_tokens=token_count)
     first.store.is_down, first.backend.token_limit = True, token_count
     await read_events(stream)
     await first.stop()
-    second = await start_gateway()
+    second = await start_gateway(data_directory=first.data_directory)
     await asyncio.sleep(2)
+    assert await client.read_usage(second) == (1, 3, token_count)
+
+
+async def test_unstored_grant_is_not_charged_once_the_store_has_the_exact_count(
+    start_gateway, client
+):
+    first, token_count = await start_gateway(), 2 * GRANT_TOKEN_COUNT
+    stream = await client.open_stream(first)
+    first.store.is_down, first.backend.token_limit = True, token_count
+    for _ in range(token_count):
+        await read_event(stream)
+    await client.close_stream(first, stream)
+    first.store.is_down = False
+    await client.wait_for_usage(first, 1, 3, token_count)
+    await first.stop()
+    second = await start_gateway(data_directory=first.data_directory)
+    await asyncio.sleep(1)
     assert await client.read_usage(second) == (1, 3, token_count)

@@ -41,14 +41,19 @@ def sum_counts(counts):
 
 
 def may_have_unstored_grant(history, request):
-    """A charge is lost only if the store refused a later grant, and the gateway then failed."""
+    """A charge is lost only if the store refused a later grant, and the gateway lost its disk."""
     last = request.exchanges[-1]
     if last.ending == "done":
         return False
     last_token_s = max((x.time_s for x in list_received_chunks(request)), default=last.ended_s)
     faults = list_faults(history, last_token_s - 1, last.ended_s + RELEASE_TIME_S)
     hosts = [host for fault in faults for host in fault.hosts if host in history.coordinator_names]
-    return len(hosts) > 1 and (len(faults) > 1 or faults[0].kind == "no_majority")
+    has_lost_disk = any(
+        disk in fault.detail and set(fault.hosts) & set(history.coordinator_names)
+        for fault in faults
+        for disk in ("empty", "old")
+    )
+    return len(hosts) > 1 and has_lost_disk
 
 
 def check_stored_usage(history, usage):

@@ -58,19 +58,19 @@ def test_charge_above_the_daily_limit():
 
 
 @pytest.mark.parametrize(
-    "daily_limit, kind, token_count, expected",
+    "daily_limit, detail, token_count, expected",
     [
-        (None, "no_majority", 256, []),
-        (None, "no_majority", 255, ["usage"]),
-        (None, "restart_pool", 256, ["usage"]),
-        (1000, "no_majority", 256, ["usage"]),
+        (None, "freeze empty", 256, []),
+        (None, "freeze empty", 255, ["usage"]),
+        (None, "freeze keep", 256, ["usage"]),
+        (1000, "freeze empty", 256, ["usage"]),
     ],
 )
-def test_only_an_unstored_grant_loses_a_charge(daily_limit, kind, token_count, expected):
+def test_only_an_unstored_grant_loses_a_charge(daily_limit, detail, token_count, expected):
     stream = create_stream(300, "broken")
     stream.body["max_tokens"] = 400
     usage = KeyUsage("key", 1, daily_limit, [stream], (1, 2, token_count))
-    faults = [Fault(kind, 101.0, 105.0, ["coordinator", "coordinator"])]
+    faults = [Fault("no_majority", 101.0, 105.0, ["coordinator", "coordinator"], detail)]
     assert list_broken_promises(key_usages=[usage], faults=faults) == expected
 
 

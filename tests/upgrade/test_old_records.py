@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from layerpool.migrations.runner import migrate_store
+from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import admin_key, admin_session, api_key, session, start_gateway, store
 from tests.gateway.events import join_text, read_events, read_json
@@ -24,14 +25,14 @@ SEED = 7
 def upgrade_gateway(store, api_key, start_gateway):
     """Store one request, migrate the store, and start a gateway."""
 
-    async def upgrade_gateway(request_id, request, model=None, **options):
+    async def upgrade_gateway(request_id, request, model=None, stall_timeout_s=60, **options):
         model = model or FakeModel()
         await write_policy(store, model.tokenizer_digest)
         request = {"api_key_id": get_key_id(api_key), "ignore_eos": False} | request
         digest = model.manifest.digest
         await write_request(store, request_id, request=request, model_digest=digest, **options)
         await migrate_store(store, model.tokenizer_digest)
-        return await start_gateway(model=model)
+        return await start_gateway(model=model, stall_timeout_s=stall_timeout_s)
 
     return upgrade_gateway
 
@@ -97,7 +98,9 @@ async def test_request_of_version_2_is_not_counted_again(upgrade_gateway, sessio
 async def test_cancellation_stops_a_response_from_before_an_upgrade(
     upgrade_gateway, session, version
 ):
+    """Without workers. Before 0.4.0, more tokens may have been sent, so it waits for a stall."""
     fields = {"format_version": version, "api": "response", "values": create_checkpoint(9)}
+    fields["stall_timeout_s"] = 3600 if version == 4 else 1
     gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, **fields)
     gateway.backend.token_limit = 0
     body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
@@ -105,7 +108,16 @@ async def test_cancellation_stops_a_response_from_before_an_upgrade(
     assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancellation awaits no token")
+async def test_cancellation_after_an_upgrade_from_version_3_waits_for_only_one_grant(
+    upgrade_gateway, session
+):
+    fields = {"format_version": 3, "api": "response", "values": create_checkpoint(9)}
+    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, None, 3600, **fields)
+    gateway.backend.token_limit = 9 + GRANT_TOKEN_COUNT
+    body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
+    assert (body["status"], body["usage"]["output_tokens"]) == ("cancelled", 9 + GRANT_TOKEN_COUNT)
+
+
 @pytest.mark.parametrize("version", [3, 4])
 async def test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade(
     upgrade_gateway, session, version
@@ -114,7 +126,7 @@ async def test_cancellation_keeps_tokens_that_were_sent_before_an_upgrade(
     values = create_checkpoint(9)
     if version == 4:
         sent = {"first_token_index": 30, "token_ids": [], "pipeline_id": None}
-        values["sent/"] = {"format_version": 1} | sent
+        values["requests/sent/"] = {"format_version": 1} | sent
     fields = {"format_version": version, "api": "response", "values": values}
     gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 40}, **fields)
     gateway.backend.token_limit = 0

@@ -278,7 +278,11 @@ class AccessService:
         if self._guard.is_refusing or not is_quorum_needed:
             await self._guard.require_current_store()  # an old copy may lack a revocation
         record = policy.find_token(request.token_id)
-        if record is None or record.is_revoked:
+        if (
+            record is None
+            or record.is_revoked
+            or (is_quorum_needed and await self._guard.has_witnessed_revocation(request.token_id))
+        ):
             raise LayerpoolError(f"join token {request.token_id} is revoked")
         expiry_s = record.expires_at_s if expiry_s is None else expiry_s
         if expiry_s is not None and time.time() >= expiry_s:

@@ -169,6 +169,7 @@ async def _serve_model(
         Address(config.host, config.http_port),
         https,
         pool_settings,
+        Path(config.data_directory),
         model_changed=model_changed,
         has_pool_model=lambda: has_pool_model(config, node.store, node.policies, model),
         store_gate=node.guard,

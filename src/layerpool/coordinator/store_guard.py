@@ -41,6 +41,7 @@ POLL_INTERVAL_S = 1.0
 START_POLL_INTERVAL_S = 0.1
 CONFIRMATION_DELAY_S = 1.0  # after the first witness; in which any running node can object
 START_TIMEOUT_S = 3.0  # until which a request waits for the confirmation
+OBJECTION_TIME_S = 6.0  # after a start, in which a coordinator listens and each worker connects
 SYNCHRONIZATION_TIMEOUT_S = 1.0
 CONFIRMATION_TIMEOUT_S = 10.0
 MIN_RAISE_INTERVAL_S = 10.0  # for requests and usage, since each worker writes each generation
@@ -101,6 +102,8 @@ class StoreGuard:
         self._history: StoreHistory | None = None  # as last read
         self._unverified_generations: set[Generation] = set()
         self._reporters: dict[str, bool] = {}  # by name: whether it had a generation
+        self._reported_token_ids: dict[str, tuple[str, ...]] = {}  # the revoked ones, by worker
+        self._objection_deadline_s = time.monotonic() + OBJECTION_TIME_S
         self._is_confirmed = False
         self._confirmation_time_s = math.inf
         self._start_deadline_s = time.monotonic() + START_TIMEOUT_S
@@ -185,6 +188,8 @@ class StoreGuard:
         self, name: str, signed_generation: bytes, can_confirm: bool
     ) -> Generation | None:
         generation = verify_generation(signed_generation, self._key)
+        if generation:
+            self._reported_token_ids[name] = generation.revoked_token_ids
         if can_confirm:
             self._reporters[name] = generation is not None
         if generation and not (self._history and self._history.has_generation(generation)):
@@ -199,6 +204,15 @@ class StoreGuard:
         await self._wait_until(
             lambda: generation not in self._unverified_generations, SYNCHRONIZATION_TIMEOUT_S
         )
+
+    async def has_witnessed_revocation(self, token_id: str) -> bool:
+        """Return whether a worker shows that a coordinator token is revoked. Needs no quorum."""
+
+        def is_revoked() -> bool:
+            return any(token_id in token_ids for token_ids in self._reported_token_ids.values())
+
+        await self._wait_until(is_revoked, self._objection_deadline_s - time.monotonic())
+        return is_revoked()
 
     def is_of_later_era(self, generation: Generation | None) -> bool:
         return bool(generation and self._history and generation.era > self._history.era)
@@ -260,7 +274,11 @@ class StoreGuard:
             state = StoreState.OUTDATED
         elif await self._check_confirmation(reporters):
             if self._is_raise_due(history):
-                history = history.raise_generation(self._timeline_id)
+                history = history.raise_generation(
+                    self._timeline_id,
+                    change_count > self._raised_change_count,
+                    self._list_revoked_token_ids(),
+                )
                 if not await self._write_history(history, revision):
                     return False
                 self._raised_change_count = change_count
@@ -289,6 +307,10 @@ class StoreGuard:
         is_witnessed = time.monotonic() >= self._confirmation_time_s
         self._is_confirmed = self._has_peers() or not names or is_witnessed
         return self._is_confirmed
+
+    def _list_revoked_token_ids(self) -> list[str]:
+        tokens = self._policies.current.tokens if self._policies.current else []
+        return [x.token_id for x in tokens if x.is_revoked and x.role == "coordinator"]
 
     def _is_raise_due(self, history: StoreHistory) -> bool:
         if self._timeline_id not in history.timelines:  # at a start, and in a new era

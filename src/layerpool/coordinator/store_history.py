@@ -7,6 +7,7 @@ store is current only while its history contains each generation that a node has
 from __future__ import annotations
 
 import hmac
+from collections.abc import Iterable
 
 import msgspec
 
@@ -22,6 +23,8 @@ class Generation(msgspec.Struct, frozen=True, order=True, array_like=True):
     era: int
     number: int
     timeline_id: str
+    last_change: tuple[int, str] = (0, "")  # as in `StoreHistory`
+    revoked_token_ids: tuple[str, ...] = ()
 
 
 class StoreHistory(Document):
@@ -31,22 +34,36 @@ class StoreHistory(Document):
     # The last generation number of each coordinator process in this era, in ascending order.
     timelines: dict[str, int] = msgspec.field(default_factory=dict)
     missing_generation: Generation | None = None  # witnessed, but not in this history
+    # The number and timeline of the last generation that followed a request or a change of access.
+    last_change: tuple[int, str] = (0, "")
+    revoked_token_ids: tuple[str, ...] = ()  # of coordinators, for one that has no quorum
 
     @property
     def generation(self) -> Generation:
         timeline_id, number = next(reversed(self.timelines.items()), ("", 0))
-        return Generation(self.era, number, timeline_id)
+        return Generation(self.era, number, timeline_id, self.last_change, self.revoked_token_ids)
 
     def has_generation(self, generation: Generation) -> bool:
+        """Also true for a copy that was only started, if this store has changes that it lacks."""
         if generation.era != self.era:
             return generation.era < self.era
-        return generation.number <= self.timelines.get(generation.timeline_id, 0)
+        number, timeline_id = generation.number, generation.timeline_id
+        if generation.last_change != self.last_change:
+            number, timeline_id = generation.last_change
+        return number <= self.timelines.get(timeline_id, 0)
 
-    def raise_generation(self, timeline_id: str) -> StoreHistory:
+    def raise_generation(
+        self, timeline_id: str, has_changes: bool = True, revoked_token_ids: Iterable[str] = ()
+    ) -> StoreHistory:
         """`timeline_id` must be unique to the calling process."""
+        number = self.generation.number + 1
         others = [item for item in self.timelines.items() if item[0] != timeline_id]
-        timelines = [*others, (timeline_id, self.generation.number + 1)]
-        return StoreHistory(self.era, dict(timelines[-MAX_TIMELINE_COUNT:]))
+        return StoreHistory(
+            self.era,
+            dict([*others, (timeline_id, number)][-MAX_TIMELINE_COUNT:]),
+            last_change=(number, timeline_id) if has_changes else self.last_change,
+            revoked_token_ids=tuple(sorted({*self.revoked_token_ids, *revoked_token_ids})),
+        )
 
     def start_era(self, unix_time_s: float) -> StoreHistory:
         """The time orders two restores of one backup, which know nothing of each other."""

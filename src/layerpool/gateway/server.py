@@ -7,6 +7,7 @@ import logging
 import sys
 import traceback
 from collections.abc import Callable
+from pathlib import Path
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
@@ -42,6 +43,7 @@ from layerpool.gateway.openai.responses import ResponsesApi
 from layerpool.gateway.rejections import create_rejection_counter
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.gateway.requests.unstored_grants import UnstoredGrants
 from layerpool.gateway.store_gate import StoreGate, create_store_gate
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address, PoolSettings
@@ -60,6 +62,7 @@ async def serve_gateway(
     address: Address,
     https: HttpsSettings,
     settings: PoolSettings,
+    data_directory: Path,
     *,
     model_changed: asyncio.Event | None = None,
     has_pool_model: ModelCheck | None = None,
@@ -71,7 +74,8 @@ async def serve_gateway(
     model_name = model.manifest.name
     metrics = Metrics(model_name)
     stall_timeout_s = settings.stall_timeout_s
-    registry = GenerationRegistry(backend, store, model, api_keys, metrics, settings)
+    grants = UnstoredGrants(backend.ledger, data_directory)
+    registry = GenerationRegistry(backend, store, model, api_keys, metrics, settings, grants)
     admissions = Admissions(registry)
     batches = BatchSupervisor(registry, admissions, api_keys, settings)
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
@@ -123,6 +127,7 @@ async def serve_gateway(
                     tasks.create_task(connections.accept_forever(listener, runner.server))
                 tasks.create_task(registry.supervise_forever())
                 tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
+                tasks.create_task(grants.charge_earlier_grants())
                 tasks.create_task(batches.supervise_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
@@ -133,6 +138,7 @@ async def serve_gateway(
         await runner.cleanup()
         admissions.close()
         await registry.finish_shutdown()
+        await grants.finish_writes()
 
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:

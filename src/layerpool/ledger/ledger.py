@@ -43,6 +43,7 @@ REASSIGNMENT_DELAY_S = 1.0  # in which the gateways connect to a new ledger
 HEARTBEAT_TIMEOUT_S = 1.5
 MAINTENANCE_INTERVAL_S = 0.5
 MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
+UNSTORED_GRANT_ID = "unstored"  # in place of a gateway id
 
 
 @dataclass
@@ -208,6 +209,13 @@ class RequestLedger:
         if request.state.phase is RequestPhase.INTERRUPTED:
             request.set_phase(RequestPhase.CLOSED)
         self._save_request(request)
+
+    def charge_unstored_grant(self, request: Request, granted_count: int) -> None:
+        state = request.state
+        charged_count = request.compute_usage().completion_token_count
+        if state.phase not in FINAL_PHASES and granted_count > charged_count:
+            request.update_state(lost_grants=state.lost_grants | {UNSTORED_GRANT_ID: granted_count})
+            self._save_request(request)
 
     def expire_request(self, request_id: str) -> None:
         request = self.requests[request_id]

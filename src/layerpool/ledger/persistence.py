@@ -40,7 +40,7 @@ class RequestWriter:
     """A gateway learns of a state or a grant only once the store has it.
 
     There is one exception: while the store refuses writes, a key without a daily limit gets its
-    grants at once, so that a full disk stops no stream.
+    grants at once, so that a full disk stops no stream. The gateway then keeps them in a file.
     """
 
     def __init__(self, accounts: Accounts, clock: RetentionClock) -> None:

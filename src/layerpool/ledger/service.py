@@ -27,6 +27,7 @@ from layerpool.ledger.write_log import Transaction
 from layerpool.protocol.ledger import (
     Access,
     Admit,
+    ChargeGrants,
     Failure,
     FlushReply,
     FlushRequest,
@@ -327,6 +328,8 @@ class LedgerService:
                 result = await self._admit_request(session, command, call.is_retry)
             elif isinstance(command, Access):
                 result = await self._access_request(command, call.is_retry)
+            elif isinstance(command, ChargeGrants):
+                await self._charge_grants(command.granted_counts)
             else:
                 await self._synchronize_state()
         except StoreUnavailableError as error:
@@ -427,6 +430,13 @@ class LedgerService:
         if request.pending_save_count:
             await self._committer.wait_for_commit()
         return request.stored_state
+
+    async def _charge_grants(self, granted_counts: dict[str, int]) -> None:
+        for request_id, granted_count in granted_counts.items():
+            await self._loader.load_requests([request_id])
+            if request := self.ledger.requests.get(request_id):
+                self.ledger.charge_unstored_grant(request, granted_count)
+        await self._committer.wait_for_commit()
 
     async def _synchronize_state(self) -> None:
         await asyncio.gather(self._keys.refresh_keys(), self._token_flush.run_function())

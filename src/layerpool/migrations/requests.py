@@ -22,7 +22,7 @@ from layerpool.migrations import request_formats as formats
 from layerpool.migrations.policy import POLICY_KEY
 from layerpool.migrations.request_formats import RequestUsage, TokenRun
 from layerpool.migrations.schema import MAX_STEP_OPERATION_COUNT, StepContext
-from layerpool.protocol.ledger import Chunk, RequestPhase, RequestState, Usage
+from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, Chunk, RequestPhase, RequestState, Usage
 from layerpool.store.interface import Entry, Store
 from layerpool.transport.tasks import run_concurrently
 
@@ -140,10 +140,15 @@ def _convert_request(
             completion_token_count=max(len(output.token_ids), charged_usage.completion_token_count),
         )
     charged_count, token_count = charged_usage.completion_token_count, len(output.token_ids)
+    sent_run = runs.get(formats.SENT_TOKENS_PREFIX, TokenRun())
+    sent_count = sent_run.first_token_index + len(sent_run.token_ids)
     if outcome:
         phase = RequestPhase.CANCELLED if outcome.is_cancelled else RequestPhase.COMPLETED
-    elif record.is_background:
+    elif record.is_background:  # a cancellation that lacked sent tokens was not acknowledged
+        is_cancelled &= sent_count <= token_count
         phase = RequestPhase.CANCELLED if is_cancelled else RequestPhase.RUNNING
+        if version <= 3:  # those releases stored no count of the sent tokens
+            sent_count = min(token_count + GRANT_TOKEN_COUNT, record.request.max_tokens)
     elif usage.has_ended and 0 < charged_count <= token_count:
         # A checkpoint can extend beyond a stop string.
         phase, token_count = RequestPhase.COMPLETED, charged_count
@@ -169,6 +174,7 @@ def _convert_request(
         reserved_count=record.request.max_tokens if has_reservation else 0,
         lost_grants={LOST_GRANT_NAME: charged_count} if charged_count > token_count else {},
         token_count=token_count,
+        initial_sent_count=sent_count if phase is RequestPhase.RUNNING else 0,
         chunk_count=len(puts) - record_part_count,
         tail=Chunk(token_count),
         cached_token_count=_select_cached_count(output, charged_usage, phase),

@@ -80,6 +80,8 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     grants: dict[str, int] = {}  # by gateway id: the length up to which it may send tokens
     lost_grants: dict[str, int] = {}  # the same for gateways whose last report is missing
     token_count: int = 0
+    # Clients of a background request from before an upgrade may have this many tokens.
+    initial_sent_count: int = 0
     chunk_count: int = 0
     tail: Chunk = Chunk()  # the tokens after the last stored chunk
     cached_token_count: int | None = None  # set once
@@ -189,7 +191,13 @@ class Synchronize(Record, frozen=True, tag=True):
     """Reads the API keys again, and stores the usage of running requests."""
 
 
-Command = Admit | Access | Synchronize
+class ChargeGrants(Record, frozen=True, tag=True):
+    """Charges the grants that a stopped gateway has used although the store lacked them."""
+
+    granted_counts: dict[str, int]  # by request id
+
+
+Command = Admit | Access | Synchronize | ChargeGrants
 
 
 class LedgerCall(Message, frozen=True):

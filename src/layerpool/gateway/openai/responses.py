@@ -198,9 +198,9 @@ class ResponsesApi:
         return await self._send_object(request, generation)
 
     async def _cancel_response(self, request: web.Request) -> web.StreamResponse:
-        state = await self._registry.change_request(
-            "cancel", request.match_info["id"], request[API_KEY], ("response",)
-        )
+        response_id, key = request.match_info["id"], request[API_KEY]
+        await wait_with_whitespace(request, self._registry.restore_sent_tokens(response_id, key))
+        state = await self._registry.change_request("cancel", response_id, key, ("response",))
         if state is None or not state.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
         return await self._send_object(request, await self._find_generation(request, False))

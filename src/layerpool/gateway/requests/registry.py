@@ -34,6 +34,7 @@ from layerpool.gateway.requests.generation import (
 from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord, get_choice_id
 from layerpool.gateway.requests.reports import ReportSender
 from layerpool.gateway.requests.table import GenerationTable
+from layerpool.gateway.requests.unstored_grants import UnstoredGrants
 from layerpool.ledger.client import CALL_TIMEOUT_S
 from layerpool.ledger.layout import get_record_key
 from layerpool.ledger.reading import read_record
@@ -76,7 +77,9 @@ class GenerationRegistry:
         api_keys: ApiKeys,
         metrics: Metrics,
         settings: PoolSettings,
+        unstored_grants: UnstoredGrants | None = None,
     ) -> None:
+        self._unstored_grants = unstored_grants
         self._retention = Retention.from_settings(settings)
         self.table = GenerationTable(self._retention.interactive_s)
         self._ledger = backend.ledger
@@ -125,6 +128,24 @@ class GenerationRegistry:
         if action == "delete":
             self._forget_request(request_id, key.id)
         return state
+
+    async def restore_sent_tokens(self, request_id: str, key: ApiKey) -> None:
+        """Wait until a background response has stored the tokens that an earlier release has sent.
+
+        It gives up after the stall timeout, so that a cancellation works without workers.
+        """
+        self._check_id(request_id, ("response",))
+        state = await self._call_ledger(Access("read", request_id, key.id))
+        assert state is not None
+        sent_count = max([state.initial_sent_count, *state.lost_grants.values()])
+        if not state.is_background or state.token_count >= sent_count:
+            return
+        generation = await self.find_generation(request_id, key, ("response",))
+        with self.attach_reader(generation, is_watcher=True):
+            while generation.visible_token_count < sent_count:
+                if generation.has_ended or generation.error:
+                    return
+                await generation.wait_for_change()
 
     async def release_stream(self, request_id: str, key: ApiKey) -> None:
         """End the reservations of a completion's choices."""
@@ -323,6 +344,8 @@ class GenerationRegistry:
     def handle_updates(self, updates: RequestUpdates) -> None:
         self.context.metrics.record_saved_usage(updates.added_token_count, updates.completed_count)
         for update in updates.updates:
+            if self._unstored_grants:
+                self._unstored_grants.record_update(update)
             request_id = update.request_id
             is_assigned = update.granted_count and update.state and update.state.is_background
             if request_id in self._assignments:
