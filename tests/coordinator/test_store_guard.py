@@ -20,6 +20,7 @@ from layerpool.coordinator.witnesses import WitnessService
 from layerpool.protocol.messages import WitnessReport
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.store.sqlite import SqliteStore
+from tests.coordinator.local_node import LocalNode
 
 AUTHORITY = create_pool_authority()
 
@@ -135,3 +136,14 @@ async def test_worker_of_a_frozen_coordinator_objects_before_its_renewal(
     tasks[0].cancel()
     await asyncio.gather(*tasks, return_exceptions=True)
     assert guard.state is StoreState.OUTDATED
+
+
+async def test_first_start_waits_for_a_slow_first_synchronization(tmp_path, monkeypatch):
+    async def read_history_slowly(store):
+        await asyncio.sleep(0.3)
+        return await read_history(store)
+
+    monkeypatch.setattr("layerpool.coordinator.store_guard.START_TIMEOUT_S", 0)
+    monkeypatch.setattr("layerpool.coordinator.store_guard.read_history", read_history_slowly)
+    async with LocalNode(tmp_path).open_node() as node:
+        assert node.guard.is_current

@@ -184,6 +184,7 @@ async def test_coordinator_notices_that_an_existing_etcd_was_rolled_back(local, 
         await node.store.commit({HISTORY_KEY: entry.value})
     await asyncio.wrap_future(write_state_in_background(local.directory / "last-write", 0))
     async with local.open_node(**etcd_options) as node:
+        await node.guard.wait_until_read()
         with pytest.raises(StoreUnavailableError, match="outdated"):
             await node.guard.require_current_store()
 

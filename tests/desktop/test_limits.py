@@ -9,7 +9,7 @@ from layerpool.desktop import limits as limits_module
 from layerpool.desktop.config import WorkerConfig
 from layerpool.desktop.limits import LimitSampler, compute_limits
 from layerpool.desktop.memory_pressure import MAX_RECOVERY_S, MIN_RECOVERY_S, update_ceiling
-from layerpool.desktop.overrides import Overrides, write_overrides
+from layerpool.desktop.overrides import Overrides, update_overrides
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 
@@ -139,7 +139,7 @@ def test_sampler_follows_memory_pressure(tmp_path, monkeypatch):
 def test_sampler_keeps_a_pause_when_the_overrides_file_is_corrupted(tmp_path, caplog):
     sampler = LimitSampler(WorkerConfig(data_directory=str(tmp_path)))
     assert not sampler.sample_limits().is_paused
-    write_overrides(tmp_path, is_paused=True)
+    update_overrides(tmp_path, is_paused=True)
     assert sampler.sample_limits().is_paused
     (tmp_path / "overrides.json").write_text("{")
     assert sampler.sample_limits().is_paused

@@ -21,7 +21,8 @@ from layerpool.models.synthetic import SyntheticConfig, create_model
 from tests.coordinator.cluster import TIMEOUT_S, find_free_ports, wait_until
 
 COMMAND = (sys.executable, "-m", "layerpool")
-REQUEST = {"prompt": "Hello", "seed": 3, "temperature": 1.0, "max_tokens": 100, "ignore_eos": True}
+REQUEST = {"prompt": "Hello", "seed": 3, "temperature": 1.0, "max_tokens": 8000, "ignore_eos": True}
+RESUMED_TOKEN_COUNT = 100
 
 
 def write_certificates(directory):
@@ -77,8 +78,8 @@ def start_process():
 async def test_clients_stream_and_resume_over_https(tmp_path, start_process):
     write_certificates(tmp_path)
     model_path, directory, port = tmp_path / "model", tmp_path / "c0", find_free_ports(6)
-    create_model(model_path, SyntheticConfig(2, 1024))
-    [expected_token_ids] = generate_reference(model_path, [REQUEST])
+    # The output takes over `TIMEOUT_S`, so it cannot end before the kill.
+    create_model(model_path, SyntheticConfig(2, 1024, batch_cost_ms=10))
     arguments = [
         *("coordinator", "--name", "c0", "--data-directory", directory, "--model", model_path),
         *("--host", "127.0.0.1", "--advertise-host", "localhost", "--no-discovery"),
@@ -104,13 +105,17 @@ async def test_clients_stream_and_resume_over_https(tmp_path, start_process):
     async with session, asyncio.timeout(TIMEOUT_S):
         while (await session.get(f"{url}/health")).status != 200:
             await asyncio.sleep(0.1)
-        client = AsyncClient(url, api_key, session)
+        client = AsyncClient(url, api_key, session, silence_timeout_s=TIMEOUT_S)
         stream = client.stream_completion(REQUEST | {"return_token_ids": True})
         chunks = [await anext(stream)]
         coordinator.kill()
         coordinator.wait()
         start_process(*arguments)
-        chunks += [chunk async for chunk in stream]
+        while stream.resume_count == 0:
+            chunks.append(await anext(stream))
+        chunks += [await anext(stream) for _ in range(RESUMED_TOKEN_COUNT)]
+        await stream.aclose()
+    [expected_token_ids] = generate_reference(model_path, [REQUEST | {"max_tokens": len(chunks)}])
     assert [chunk["choices"][0]["token_ids"][0] for chunk in chunks] == expected_token_ids
     assert stream.resume_count == 1
 

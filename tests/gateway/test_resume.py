@@ -1,5 +1,6 @@
 import asyncio
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -144,6 +145,26 @@ async def test_another_model_does_not_continue_a_request(start_gateway, session)
     request_id = await create_and_disconnect(session, first)
     body = await read_json(resume_stream(session, second, request_id), 410)
     assert body["error"]["code"] == "model_changed"
+
+
+@pytest.mark.parametrize(
+    "has_ledger, expected_code", [(True, "pool_unavailable"), (False, "store_unavailable")]
+)
+async def test_gateway_that_switches_its_model_refuses_a_resume_only_temporarily(
+    start_gateway, session, has_ledger, expected_code
+):
+    """The lease of its coordinator ends too, and with it the connection to the ledger."""
+    model_changed = asyncio.Event()
+    first = await start_gateway()
+    options = {"model_changed": model_changed, "has_pool_model": AsyncMock(return_value=False)}
+    second = await start_gateway(model=FakeModel("digest-2"), **options)
+    request_id = await create_and_disconnect(session, first)
+    model_changed.set()
+    if not has_ledger:
+        await second.ledger_host.disconnect_gateway(second)
+        second.backend.is_cut_off = True
+    body = await read_json(resume_stream(session, second, request_id), 503)
+    assert body["error"]["code"] == expected_code
 
 
 async def test_only_inactive_requests_expire(start_gateway, session, store, monkeypatch):

@@ -194,7 +194,8 @@ async def open_node(
         # A new or restored pool has no address for its join tokens before the registration.
         policy = policies.current
         is_registered = policy and policy.coordinators and policy.is_known_model(model)
-        if store_kind == "sqlite" or not is_registered:
+        needs_store = store_kind == "sqlite" or not is_registered
+        if needs_store:
             await register_node()
             if member is not None:
                 await member.wait_until_voting()
@@ -207,6 +208,8 @@ async def open_node(
             stack.push_async_callback(maintenance.close)
             tasks.append(maintenance.maintain_forever())
         async with run_in_background(*tasks):
+            if needs_store:  # or the first request after "Serving at" could get a 503
+                await guard.wait_until_read()
             yield node
 
 

@@ -142,6 +142,10 @@ class StoreGuard:
         if self.state is StoreState.OUTDATED:
             raise LayerpoolError(self.state.value)
 
+    async def wait_until_read(self) -> None:
+        """Return also after `CONFIRMATION_TIMEOUT_S`, since the store may refuse writes."""
+        await self._wait_until(lambda: self.state is not StoreState.UNREAD, CONFIRMATION_TIMEOUT_S)
+
     async def wait_until_newly_outdated(self) -> None:
         await self._wait_until(lambda: self.state is not StoreState.OUTDATED, None)
         await self._wait_until(lambda: self.state is StoreState.OUTDATED, None)

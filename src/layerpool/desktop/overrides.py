@@ -55,16 +55,8 @@ def read_or_recover_overrides(data_directory: Path) -> Overrides:
     return read_overrides(data_directory)
 
 
-def write_overrides(
-    data_directory: Path, memory_bytes: int | None = None, is_paused: bool = False
-) -> None:
-    """Replace all overrides. A running worker applies them within a second."""
-    memory_bytes = None if memory_bytes is None else int(memory_bytes)
-    _save_overrides(data_directory, Overrides(memory_bytes, is_paused=is_paused))
-
-
 def update_overrides(data_directory: Path, **changes: float | None) -> None:
-    """Change the named fields of `Overrides` and keep the others."""
+    """Change the named fields of `Overrides`. A running worker applies them within a second."""
     overrides = msgspec.structs.replace(read_or_recover_overrides(data_directory), **changes)
     _save_overrides(data_directory, overrides)
 
