@@ -32,6 +32,7 @@ async def test_writes_after_a_deletion_are_refused(
         session, first, input="a", stream=True, background=is_background
     ) as stream:
         response_id = stream.headers["X-Request-Id"]
+        await wait_until(lambda: first.backend.streams)
         await first.ledger_host.disconnect_gateway(first)
         await read_json(session.delete(f"{second.url}/v1/responses/{response_id}"))
         first.backend.token_limit = token_limit

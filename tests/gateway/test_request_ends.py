@@ -75,6 +75,7 @@ async def test_refused_request_does_not_continue_its_previous_response(gateway, 
     async with create_session(key) as session:
         async with post_body(session, gateway, input="a", stream=True) as stream:
             response_id = stream.headers["X-Request-Id"]
+            await wait_until(lambda: gateway.backend.streams)
         await wait_until(lambda: gateway.backend.streams[0].is_closed)
         gateway.backend.token_limit = 10**9
         await read_json(post_body(session, gateway, input="a", max_output_tokens=50))

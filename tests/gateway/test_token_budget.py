@@ -45,6 +45,7 @@ async def test_concurrent_requests_share_the_limit(start_gateway, client, gatewa
     targets = gateways * (8 // gateway_count)
     requests = [client.post_completion(x, max_tokens=40, stream=True) for x in targets]
     responses = await asyncio.gather(*requests)
+    await wait_until(lambda: count_open_streams(*gateways) >= 3)
     limits = [stream.request.max_tokens for x in gateways for stream in x.backend.streams]
     assert sorted(limits) == [11, 40, 40]
     codes = {await read_error_code(x) for x in responses if x.status != 200}
