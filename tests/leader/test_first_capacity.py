@@ -6,12 +6,8 @@ from layerpool.leader.capacity import PREEMPTION_DELAY_S
 from tests.leader.test_requests import create_running_controller
 from tests.scheduler.pipeline import Pipeline, start_streams
 
-NEW_LEADER_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-failover-preempts-for-stale-standby.md"
-)
 
-
-@pytest.mark.parametrize("is_new_leader", [False, pytest.param(True, marks=NEW_LEADER_MARK)])
+@pytest.mark.parametrize("is_new_leader", [False, True])
 def test_brief_lack_of_memory_at_a_takeover_preempts_no_stream(monkeypatch, is_new_leader):
     pipeline, tracker = Pipeline(), create_running_controller().term.capacity
     start_streams(pipeline, 4, prompt_length=1000, max_tokens=2000)

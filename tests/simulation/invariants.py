@@ -73,12 +73,12 @@ class InvariantChecker:
             self._check_ownership(controller)
             self._check_sequence_states(controller.scheduler)
 
-        def observe_eviction(node, layer):
+        def observe_eviction(node, layer, keeps_cache=False):
             if layer in node.owned_layers:
                 self._evictions.add((get_term(node.plans[-1]), node.name))
             self._pool.counts["eviction"] += 1
             self._pool.record_event(f"{node.name} evicts layer {layer}")
-            evict_layer(node, layer)
+            evict_layer(node, layer, keeps_cache)
 
         def observe_prefix_eviction(prefixes, now_s, max_token_count, *arguments):
             self._pool.counts["prefix_eviction"] += prefixes.retained_token_count > max_token_count

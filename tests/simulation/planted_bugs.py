@@ -12,6 +12,7 @@ from layerpool.protocol import epochs
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.routes import Route
 from layerpool.scheduler import prefixes
+from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.table import SequenceTable
 from layerpool.worker.cache import follower as cache_follower
 from layerpool.worker.cache import updates as cache_updates
@@ -69,8 +70,13 @@ def keep_uncommitted_cache(monkeypatch):
     monkeypatch.setattr(PagedCache, "truncate_sequences", lambda self, trusted: None)
 
 
+def trust_rows_in_flight(monkeypatch):
+    condition = "self.written_length > self.committed_length"
+    replace_source(monkeypatch, Sequence, "get_fenced_cache", condition, "False")
+
+
 def skip_missed_fences(monkeypatch):
-    replace_source(monkeypatch, WorkerNode, "_select_pending_fences", "[indexes[-1] :]", "[-1:]")
+    replace_source(monkeypatch, WorkerNode, "_select_pending_fence", "next((entry ", "next((fence ")
 
 
 def ignore_lease(monkeypatch):

@@ -33,6 +33,7 @@ def test_invariants_hold(seed):
         (planted_bugs.shift_resume_index, "exactness"),
         (planted_bugs.answer_before_durability, "durability"),
         (planted_bugs.keep_uncommitted_cache, "exactness"),
+        (planted_bugs.trust_rows_in_flight, "exactness"),
         (planted_bugs.ignore_lease, "leadership"),
         (planted_bugs.ignore_gaps_between_writers, "replicas"),
         (planted_bugs.run_prompts_on_decode_route, "provenance"),

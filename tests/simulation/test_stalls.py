@@ -108,13 +108,6 @@ def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(
     assert pool.get_status().pipelines[0].epoch == epoch + 1
 
 
-class ExclusionError(Exception):
-    pass
-
-
-@pytest.mark.xfail(
-    strict=True, raises=ExclusionError, reason="journal/bug-full-link-fails-peer-test.md"
-)
 def test_worker_whose_full_link_delays_handshakes_is_not_excluded(start_pool, monkeypatch):
     pool = start_pool([3.1] * 2, standby_mode="off")
     _, (sender, receiver) = start_stream(pool), list_owners(pool)
@@ -128,5 +121,4 @@ def test_worker_whose_full_link_delays_handshakes_is_not_excluded(start_pool, mo
     monkeypatch.setattr(pool.network, "connect", connect_slowly)
     transport.peer.pause_reading()
     pool.run_for(MAX_DIAGNOSIS_DURATION_S - 1)
-    if names := [node.name for node in pool.get_status().nodes if node.state == "excluded"]:
-        raise ExclusionError(names)
+    assert [node.name for node in pool.get_status().nodes if node.state == "excluded"] == []

@@ -73,7 +73,7 @@ def test_owner_releases_weights_only_while_its_pipeline_is_stopped(is_stopped, e
     [(1, 0), (2, 2), (3, 3), (4, 5)],
     ids=["older than all fences", "two missed", "one missed", "none missed"],
 )
-def test_worker_applies_every_fence_that_it_has_missed(known_epoch, expected_entry_count):
+def test_worker_applies_the_first_fence_that_it_has_missed(known_epoch, expected_entry_count):
     cache = PagedCache(8, 64, 2**20)
     node = WorkerNode("pool", "worker", 1, mock.Mock(), cache, mock.Mock())
     node.handle_leader_message(create_assignment(known_epoch, 100, Revocation(0, 0)))

@@ -33,6 +33,7 @@ class CapacityTracker:
         planner: PipelinePlanner,
         reconciler: Reconciler,
     ) -> None:
+        self.protected_token_count = 0  # of the planner's last decision
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
@@ -42,7 +43,7 @@ class CapacityTracker:
         self._leaving_names: set[str] = set()  # at the last decision with an admission limit
         self._timing_key: object = None  # of the scheduler's timing, which takes 1 ms to compute
         self._memory_bytes: list[int] = []  # for which `max_token_count` is computed
-        self._recent_counts: deque[tuple[float, int]] = deque()  # within `PREEMPTION_DELAY_S`
+        self._recent_counts: deque[tuple[float, float]] = deque()  # within `PREEMPTION_DELAY_S`
 
     def count_capacity(self, healthy: dict[str, Member], is_pinned: bool) -> int:
         """Return the cache entries per layer that fit beside every member's holdings."""
@@ -57,7 +58,9 @@ class CapacityTracker:
     ) -> None:
         """Give the scheduler the timing of the current stages and the cache that memory allows."""
         token_count = self.count_capacity(healthy, is_pinned)
-        self._recent_counts.append((now_s, token_count))
+        if is_pinned and not self._recent_counts:  # the previous leader's capacity is unknown
+            self._recent_counts.append((now_s, math.inf))
+        self._recent_counts.append((now_s, max(token_count, self.protected_token_count)))
         while self._recent_counts[0][0] < now_s - PREEMPTION_DELAY_S:
             self._recent_counts.popleft()
         capacity = replace(

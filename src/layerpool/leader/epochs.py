@@ -156,5 +156,5 @@ class EpochManager:
         self.settlement = settlement
         plans = [plan for plan in self.live_plans if plan.epoch <= settlement.epoch]
         owners = {healthy[stage.node] for plan in plans for stage in get_all_stages(plan)}
-        if settlement.advance_step(scheduler, owners, serial):
+        if settlement.advance_step(now_s, scheduler, owners, serial):
             self.live_plans, self.settlement = self.live_plans[len(plans) - 1 :], None

@@ -150,6 +150,8 @@ class ExclusionPolicy:
             self._background_test = None
             if self._is_sampling:
                 self._suspects.extend(next(iter(test.get_failed_pairs(connected)), ())[::-1])
+            elif test.has_busy_subject():
+                return  # a later sample finds it again if it is isolated
             elif (fault := test.find_subject_fault(healthy)) and fault.failed_share > 0.5:
                 self._detours.record_test(now_s, test)
                 self._handle_background_fault(now_s, fault, healthy)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from layerpool.leader.exclusions import ExclusionPolicy
 from layerpool.leader.members import Member
+from layerpool.leader.returned_cache import SurvivingCache
 from layerpool.leader.stalls import StallDetector
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.cut_links import Link
@@ -29,6 +30,7 @@ class FailureDetector:
         term.placement.planner.cut_links = term.members.cut_links.keys()  # a live view
         self._term = term
         self._stalls = {route: StallDetector(route) for route in Route}
+        self._counted_members: set[Member] = set()  # whose cache the replay already uses
 
     def _find_owners(
         self, memory_bytes: Mapping[str, int], cut_links: Collection[Link]
@@ -63,12 +65,24 @@ class FailureDetector:
         if is_fencing:
             is_overdue = now_s - epochs.last_change_s > FENCE_TIMEOUT_S
             return Failure("an owner did not answer the fence") if is_overdue else None
-        age_s = now_s - epochs.settlement.start_s if epochs.settlement else 0.0
+        age_s = now_s - epochs.settlement.progress_s if epochs.settlement else 0.0
         if age_s > SETTLE_TIMEOUT_S:
             return Failure("a cutover did not settle")
         if age_s > PROMPT_SETTLE_TIMEOUT_S and epochs.live_plans[0].prompt_stages:
             return Failure("a cutover did not settle", Route.PROMPT)
-        return self._find_stall(now_s, healthy)
+        return self._find_stall(now_s, healthy) or self._find_returned_cache(healthy)
+
+    def _find_returned_cache(self, healthy: dict[str, Member]) -> Failure | None:
+        """Each return of a member can end a replay once, so that no miscount repeats a fence."""
+        members = [member for member in healthy.values() if member.has_valid_cache]
+        self._counted_members.intersection_update(members)
+        if not self._term.scheduler.demand.replay_token_count:
+            self._counted_members.update(members)
+        returned = [member for member in members if member not in self._counted_members]
+        if not (returned and SurvivingCache(self._term.scheduler, members).shortens_replay):
+            return None
+        self._counted_members.update(members)
+        return Failure(f"{returned[0].name} has returned with its cache")
 
     def _find_stall(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
         plans = self._term.epochs.live_plans

@@ -57,14 +57,17 @@ class Member:
     report: WorkerReport
     last_report_s: float
     last_silence_s: float = -math.inf  # when a heartbeat was last overdue
+    last_output_s: float = -math.inf  # when another member last reported a microbatch from it
+    last_copy_s: float = -math.inf  # when a copy to it or from it last advanced
     has_frozen: bool = False  # by its own clock, since the last update of the table
     is_following: bool = False  # it has accepted an assignment of this leader
     liveness: Liveness = Liveness.RESPONSIVE
     has_valid_cache: bool = False
     required_freed_count: int = 0
-    # Only the `Reconciler` writes these two.
+    # Only the `Reconciler` writes these three.
     holdings: tuple[Holding, ...] | None = None  # None: it keeps what it reports
     catch_up_deadline_s: float = -math.inf  # after a return, it keeps its holdings until then
+    returned_s: float = -math.inf
     sent_state: object = None
     sent_serial: int = 0
     sent_epoch: int = 0
@@ -161,6 +164,7 @@ class MemberTable:
         interval_s = report.sent_s - member.report.sent_s
         if member.is_following and interval_s > self._failure_timeout_s:
             member.has_frozen, member.last_freeze_s = not member.has_timed_out, now_s
+        self._record_traffic(now_s, member, report)
         member.report, member.last_report_s = report, now_s
         if report.memory_fault_count > 1:  # the next fault may hit the cache, which has no checksum
             explanation = f"{member.name} has faulty memory; test it, and then restart the worker"
@@ -168,6 +172,17 @@ class MemberTable:
         if report.sleep_s > max(member.sleep_s, MAX_PAUSE_S) and self.is_healthy(member):
             self._record_long_sleep(now_s, member)
         member.sleep_s = report.sleep_s
+
+    def _record_traffic(self, now_s: float, member: Member, report: WorkerReport) -> None:
+        """Bytes that arrive show that their sender works, however late its other packets are."""
+        previous = member.report
+        for name, count in report.received_microbatch_counts.items():
+            if count > previous.received_microbatch_counts.get(name, 0) and name in self.connected:
+                self.connected[name].last_output_s = now_s
+        sizes = {(t.layer, t.kind): t.completed_bytes for t in previous.transfers}
+        for transfer in report.transfers:
+            if transfer.completed_bytes > sizes.get((transfer.layer, transfer.kind), math.inf):
+                member.last_copy_s = self.connected.get(transfer.source, member).last_copy_s = now_s
 
     def _record_long_sleep(self, now_s: float, member: Member) -> None:
         """The member hands its layers over. Its samples are too rare for the planner to notice."""
@@ -231,7 +246,9 @@ class MemberTable:
             # A failover adds two token gaps: the discarded one, and the first of the new plan.
             spare_s = MAX_PAUSE_S - 2 * self.token_gap_s
             timeout_s = max(timeout_s, min(spare_s, MAX_FREEZE_TIMEOUT_S))
-        if now_s - member.last_report_s > timeout_s:
+        # A full link can delay the heartbeats of a worker whose microbatches still arrive.
+        is_computing = member.last_output_s - member.last_report_s > timeout_s / 2
+        if now_s - (member.last_output_s if is_computing else member.last_report_s) > timeout_s:
             member.liveness, member.has_valid_cache = Liveness.UNREACHABLE, False
             self._record_interruption(now_s, member, "stopped sending heartbeats")
 
@@ -358,6 +375,14 @@ class MemberTable:
             return False
         # The planner releases its last copies of a cache once other nodes have them.
         return member.report.is_stopped or not (self._runs_layers(member) or member.holdings)
+
+    def list_stopped_owners(self) -> list[Member]:
+        """Return the owners whose pause has timed out. They can still send their cache."""
+        return [
+            member
+            for member in self.connected.values()
+            if member.report.is_stopped and member.has_valid_cache and self._runs_layers(member)
+        ]
 
     def explain_absence(self, names: Collection[str]) -> str | None:
         """Say why one of `names` cannot compute, although it sends heartbeats."""

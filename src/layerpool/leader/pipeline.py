@@ -359,7 +359,7 @@ class PipelineController:
         else:
             load = self.get_load()
             self.members.token_gap_s = load.predicted_gap_s
-            self._transitions.replay_tokens_per_s = load.capacity_tokens_per_s
+            self.placement.capacity_tokens_per_s = load.capacity_tokens_per_s
         healthy = self.members.update_healthy_members(now_s)
         self.members.update_suspects(now_s, self.term.port.retain_connection)
         self._failures.exclusions.update_tests(now_s, healthy)

@@ -30,6 +30,7 @@ class PlannerAdapter:
     ) -> None:
         self.planner = PipelinePlanner(manifest, standby_mode)
         self.is_rebalancing_enabled = True
+        self.capacity_tokens_per_s = 0.0  # of the last plan that ran
         self.slowdowns = SlowdownMonitor(self.planner)
         self._manifest = manifest
         self._scheduler = scheduler
@@ -44,7 +45,7 @@ class PlannerAdapter:
         self._views.update_views(now_s, healthy, needs_recovery)
         is_unsettled = len(epochs.live_plans) > 1 and not needs_recovery
         view = PipelineView(
-            nodes=self._views.nodes,
+            nodes=self._views.nodes | self._views.stopped_nodes,
             stages=epochs.stages,
             needs_recovery=needs_recovery,
             pinned_holdings={
@@ -58,6 +59,7 @@ class PlannerAdapter:
             computed_token_count=scheduler.committed_token_count,
             generated_token_count=scheduler.generated_token_count,
             missing_layers=self._views.missing_layers,
+            capacity_tokens_per_s=self.capacity_tokens_per_s,
             started_moves=tuple(move for move in self._views.started_moves if move.node in healthy),
         )
         return self.planner.compute_decision(now_s, view)

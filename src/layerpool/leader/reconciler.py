@@ -4,6 +4,9 @@ from __future__ import annotations
 
 from enum import Enum
 
+from msgspec.structs import replace
+
+from layerpool.leader.copy_queue import CopyQueue
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member, MemberTable
 from layerpool.leader.moves import MoveTable
@@ -39,6 +42,7 @@ class Reconciler:
         views: ViewTable,
     ) -> None:
         self.moves = MoveTable(manifest, epochs, views)
+        self._copies = CopyQueue(manifest.cache_bytes_per_token, epochs, views)
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
@@ -47,7 +51,7 @@ class Reconciler:
 
     def record_return(self, now_s: float, member: Member) -> None:
         """`member` reports again after a timeout or a new connection."""
-        member.catch_up_deadline_s = now_s + CATCH_UP_TIMEOUT_S
+        member.returned_s, member.catch_up_deadline_s = now_s, now_s + CATCH_UP_TIMEOUT_S
 
     def release_member(self, member: Member) -> None:
         """`member` belongs to another pipeline now, or to none."""
@@ -70,14 +74,19 @@ class Reconciler:
             elif name in healthy and self._follows_decision(member, decision):
                 member.holdings = decision.holdings.get(name, ())
         self.moves.update_moves(self._members.connected.values(), decision.target)
+        self._copies.update_queue(now_s, self.moves.list_moves(), situation is Situation.RECOVERING)
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
         """Return what `member` keeps in memory; with `is_pinned`, all that live plans need too."""
         return self._complete_holdings(member, member.holdings, is_pinned)
 
     def get_assigned_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
-        """Return `get_holdings`, and the layers whose files `member` must keep on its disk."""
-        holdings = self.get_holdings(member, is_pinned)
+        """Return `get_holdings` with the deferred copies, and the files that `member` must keep."""
+        deferred_layers = self._copies.deferred_layers.get(member, ())
+        holdings = tuple(
+            replace(holding, is_deferred=True) if holding.layer in deferred_layers else holding
+            for holding in self.get_holdings(member, is_pinned)
+        )
         return holdings + tuple(
             Holding(layer, has_cache=False, has_weights=False)
             for layer in self._views.list_pinned_files(member)
@@ -102,6 +111,7 @@ class Reconciler:
             holdings = self._complete_holdings(member, None, is_pinned=True)
             capacity = count_cache_capacity(self._manifest, view.memory_bytes, holdings)
             is_warm = self._views.get_warm_layers(member).issuperset(view.cache_backlogs)
+            is_warm &= member.has_valid_cache
             if is_warm or view.is_leaving or capacity < self._scheduler.demand.used_token_count:
                 member.catch_up_deadline_s = now_s
             else:

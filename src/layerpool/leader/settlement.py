@@ -23,12 +23,15 @@ class Settlement:
 
     def __init__(self, epoch: int, start_s: float) -> None:
         self.epoch = epoch
-        self.start_s = start_s
+        self.progress_s = start_s  # when it began, or last waited for fewer microbatches
         self.step = SettlementStep.ANNOUNCING
         self._drain_microbatch_id = 0
+        self._undrained_count = 0
         self._catch_up_serial = 0
 
-    def advance_step(self, scheduler: Scheduler, owners: Collection[Member], serial: int) -> bool:
+    def advance_step(
+        self, now_s: float, scheduler: Scheduler, owners: Collection[Member], serial: int
+    ) -> bool:
         """Return whether it is complete. `serial` is that of the last assignment to any worker.
 
         When the catch-up begins, all `owners` need a new assignment.
@@ -39,7 +42,10 @@ class Settlement:
             self.step = SettlementStep.DRAINING
             self._drain_microbatch_id = scheduler.next_microbatch_id
         if self.step is SettlementStep.DRAINING:
-            if any(key < self._drain_microbatch_id for key in scheduler.in_flight):
+            count = sum(key < self._drain_microbatch_id for key in scheduler.in_flight)
+            if count != self._undrained_count:
+                self._undrained_count, self.progress_s = count, now_s
+            if count:
                 return False
             self.step, self._catch_up_serial = SettlementStep.CATCHING_UP, serial + 1
         return all(member.report.catch_up_serial >= self._catch_up_serial for member in owners)

@@ -12,6 +12,8 @@ BLOCKED_CATCH_UP_TIMEOUT_S = 2.0
 """For a new owner that waits for its cache. A revocation would replay what it still lacks."""
 BLOCKED_PROMPT_TIMEOUT_S = 10.0
 """No running stream waits for the prompt route, so its new owners get longer to catch up."""
+TRANSIT_TIMEOUT_S = 30.0
+"""For a microbatch in a connection whose packets are acknowledged."""
 
 
 def is_in_transit(suspects: list[str], members: dict[str, Member]) -> bool:
@@ -24,7 +26,7 @@ def is_in_transit(suspects: list[str], members: dict[str, Member]) -> bool:
 class StallDetector:
     def __init__(self, route: Route = Route.DECODE) -> None:
         self._route = route
-        self._position: tuple[int | None, int] = (None, 0)
+        self._position: tuple[int | None, int, int] = (None, 0, 0)
         self._progress_s = 0.0
 
     def reset_deadline(self, now_s: float) -> None:
@@ -38,7 +40,10 @@ class StallDetector:
         members: dict[str, Member],
         is_settling: bool = False,
     ) -> list[str]:
-        """Return the ends of the hop at which the oldest microbatch stalls, or nothing."""
+        """Return the ends of the hop at which the oldest microbatch stalls, or nothing.
+
+        A slow link is no stall: neither while it delivers the microbatch, nor the cache for it.
+        """
         if microbatch_id is None:
             self._progress_s = now_s
             return []
@@ -50,8 +55,15 @@ class StallDetector:
             for name in holders
             if not reports[name].is_blocked
         )
-        if is_computing or self._position != (microbatch_id, len(pending)):
-            self._position, self._progress_s = (microbatch_id, len(pending)), now_s
+        entry_count = sum(
+            members[stage.node].report.cached_token_counts.get(layer, 0)
+            for stage in pending
+            if stage.node in holders and is_settling and self._route is Route.DECODE
+            for layer in stage.layers
+        )
+        position = (microbatch_id, len(pending), entry_count)
+        if is_computing or self._position != position:
+            self._position, self._progress_s = position, now_s
         timeout_s = STALL_TIMEOUT_S
         if holders and self._route is Route.PROMPT:
             timeout_s = BLOCKED_PROMPT_TIMEOUT_S
@@ -62,4 +74,6 @@ class StallDetector:
         if holders or not pending:
             return holders or [stages[-1].node]
         index = stages.index(pending[0])
-        return [stage.node for stage in stages[max(index - 1, 0) : index + 1]]
+        names = [stage.node for stage in stages[max(index - 1, 0) : index + 1]]
+        is_acknowledged = members[names[0]].report.reads_tcp_state and is_in_transit(names, members)
+        return [] if is_acknowledged and now_s - self._progress_s < TRANSIT_TIMEOUT_S else names

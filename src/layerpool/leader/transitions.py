@@ -22,10 +22,10 @@ from layerpool.settings import CutoverMode
 
 COLD_FAILOVER_DELAY_S = 3.0
 """An owner gets this long to return before a failover that needs minutes of replay."""
-STOPPED_OWNER_DELAY_S = 60.0
-"""Instead, if the owner has only stopped computing: the time in which its cache is copied."""
 SUSPECT_OWNER_DELAY_RATIO = 0.5
 """A suspect owner gets this share of the time that a replay of the lost entries would take."""
+RETURN_SPREAD_S = 3.0
+"""Within which the desktops behind one switch reconnect."""
 BARRIER_MICROBATCH_OFFSET = 10_000
 
 
@@ -56,7 +56,6 @@ class PlanTransitions:
         sequence_state: SequenceStateSender,
     ) -> None:
         self.has_enough_memory = True  # False while the members cannot hold the model
-        self.replay_tokens_per_s = 0.0  # of the last plan that ran
         self._term = term
         self._cutover_mode = cutover_mode
         self._failures = failures
@@ -170,8 +169,10 @@ class PlanTransitions:
     def _follow_planner(self, now_s: float, healthy: dict[str, Member]) -> bool:
         """Return False if the decision is void, because excluded nodes have been admitted."""
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
+        term.views.stopped_owners = term.members.list_stopped_owners()
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
         term.capacity.set_admission_limit(decision.admission_limit)
+        term.capacity.protected_token_count = decision.protected_token_count
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
             situation = Situation.READMITTING
@@ -198,17 +199,20 @@ class PlanTransitions:
                 term.capacity.update_capacity(now_s, healthy, is_pinned=False)
         return True
 
+    def _may_end_replay(self, now_s: float) -> bool:
+        """Whether members are returning. A cutover to them would delay the use of their cache."""
+        members = self._term.members.connected.values()
+        is_returning = any(now_s - member.returned_s < RETURN_SPREAD_S for member in members)
+        return is_returning and self._term.scheduler.demand.replay_token_count > 0
+
     def _awaits_suspect_owner(self, now_s: float) -> bool:
         term = self._term
-        replay_s = term.views.count_lost_entries() / (self.replay_tokens_per_s or math.inf)
+        replay_s = term.views.count_lost_entries() / (
+            term.placement.capacity_tokens_per_s or math.inf
+        )
         delay_s = SUSPECT_OWNER_DELAY_RATIO * replay_s
         is_longer = delay_s > COLD_FAILOVER_DELAY_S and now_s - term.phase_start_s < delay_s
         return is_longer and term.members.has_suspect_owner()
-
-    def _get_cold_failover_delay_s(self) -> float:
-        reports = (m.report for m in self._term.members.connected.values() if not m.has_timed_out)
-        is_copying = any(report.is_stopped and report.owned_layers for report in reports)
-        return STOPPED_OWNER_DELAY_S if is_copying else COLD_FAILOVER_DELAY_S
 
     def _apply_decision(self, now_s: float, decision: Decision, healthy: dict[str, Member]) -> None:
         term = self._term
@@ -221,13 +225,13 @@ class PlanTransitions:
         first_id: int | None = None
         if is_recovering:
             waited_s = now_s - term.phase_start_s
-            if decision.loses_cache and waited_s < self._get_cold_failover_delay_s():
+            if decision.loses_cache and waited_s < COLD_FAILOVER_DELAY_S:
                 return
         elif self._cutover_mode == "revoke":
             if not term.scheduler.progress.has_progressed:
                 return
         else:
-            if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT:
+            if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT or self._may_end_replay(now_s):
                 return
             barrier_id = term.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET
             first_id = barrier_id if self._cutover_mode == "barrier" else 0

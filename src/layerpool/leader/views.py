@@ -4,12 +4,15 @@ from __future__ import annotations
 
 from collections import deque
 from collections.abc import Callable, Collection
+from dataclasses import replace
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
+from layerpool.leader.returned_cache import SurvivingCache
 from layerpool.planner.interface import NodeView, StartedMove
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.plans import get_owners
+from layerpool.protocol.routes import Route
 from layerpool.scheduler.scheduler import Scheduler
 
 REPORT_AGE_S = 0.3
@@ -30,6 +33,8 @@ class ViewTable:
         get_drained_names: Callable[[], Collection[str]],
     ) -> None:
         self.nodes: dict[str, NodeView] = {}
+        self.stopped_owners: Collection[Member] = ()  # compute nothing, but send their cache
+        self.stopped_nodes: dict[str, NodeView] = {}  # those, during a recovery
         self.leaving_nodes: Collection[str] = ()
         self.missing_layers: frozenset[int] = frozenset()  # no coordinator or origin has them
         self.started_moves: list[StartedMove] = []  # written by `MoveTable`
@@ -42,8 +47,10 @@ class ViewTable:
 
     def update_views(self, now_s: float, healthy: dict[str, Member], needs_recovery: bool) -> None:
         recent_count = self._count_recent_entries(now_s)
-        expected_counts = [n - recent_count for n in self._scheduler.count_trusted_entries()]
-        link_rates = self._round_link_rates(healthy)
+        stopped = {member.name: member for member in self.stopped_owners if needs_recovery}
+        cache = SurvivingCache(self._scheduler, healthy.values())
+        expected_counts = [n - recent_count for n in cache.count_expected_entries(needs_recovery)]
+        link_rates = self._round_link_rates(healthy | stopped)
         vacated_layers = {
             layer
             for layer, owner in get_owners(self._epochs.stages).items()
@@ -53,12 +60,26 @@ class ViewTable:
             name: self._create_view(member, expected_counts, link_rates[name], vacated_layers)
             for name, member in healthy.items()
         }
+        for name in dict.fromkeys(member.name for member in cache.holders.values()):
+            layers = frozenset(i for i, member in cache.holders.items() if member.name == name)
+            self.nodes[name] = replace(self.nodes[name], surviving_layers=layers)
+        self.stopped_nodes = {
+            name: self._create_stopped_view(member, expected_counts, link_rates[name])
+            for name, member in stopped.items()
+        }
 
     def get_link_rate(self, member: Member) -> float:
-        return view.link_bytes_per_s if (view := self.nodes.get(member.name)) else 0.0
+        view = self.nodes.get(member.name) or self.stopped_nodes.get(member.name)
+        return view.link_bytes_per_s if view else 0.0
+
+    def get_backlog(self, name: str, layer: int) -> int:
+        return self.nodes[name].cache_backlogs.get(layer, self._scheduler.demand.used_token_count)
 
     def get_warm_layers(self, member: Member) -> frozenset[int]:
-        backlogs = view.cache_backlogs if (view := self.nodes.get(member.name)) else {}
+        return self.get_node_warm_layers(member.name)
+
+    def get_node_warm_layers(self, name: str) -> frozenset[int]:
+        backlogs = view.cache_backlogs if (view := self.nodes.get(name)) else {}
         demand = self._scheduler.demand
         limit = get_warm_backlog_limit(demand.used_token_count, demand.running_count)
         return frozenset(layer for layer, backlog in backlogs.items() if backlog <= limit)
@@ -66,7 +87,7 @@ class ViewTable:
     def count_lost_entries(self) -> int:
         """Return the most entries that the best copy of a layer lacked at the last decision."""
         backlogs = [self._scheduler.demand.used_token_count] * self._layer_count
-        for view in self.nodes.values():
+        for view in (self.nodes | self.stopped_nodes).values():
             for layer, backlog in view.cache_backlogs.items():
                 backlogs[layer] = min(backlogs[layer], backlog)
         return max(backlogs)
@@ -107,6 +128,20 @@ class ViewTable:
             else self._typical_link_rate
             for name, rate in rates.items()
         }
+
+    def _create_stopped_view(
+        self, member: Member, expected_counts: list[int], link_rate: float
+    ) -> NodeView:
+        """It has no memory for any plan, and only the caches that it can send."""
+        view = self._create_view(member, expected_counts, link_rate, set())
+        layers = self._epochs.get_pinned_layers(member, Route.DECODE)
+        return replace(
+            view,
+            memory_bytes=0,
+            loaded_layers=frozenset(),
+            cache_backlogs={i: count for i, count in view.cache_backlogs.items() if i in layers},
+            is_drained=False,
+        )
 
     def _create_view(
         self, member: Member, expected_counts: list[int], link_rate: float, vacated_layers: set[int]

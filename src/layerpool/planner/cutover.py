@@ -8,8 +8,9 @@ import numpy as np
 
 from layerpool.planner.holdings import Claim, claim_plan, claim_replicas, fit_claims, rank_moves
 from layerpool.planner.interface import Holdings, Routes
-from layerpool.planner.objectives import create_step_scorer, create_target_scorer
+from layerpool.planner.objectives import create_step_scorer
 from layerpool.planner.target import Mode, Target
+from layerpool.planner.waits import awaits_copies, find_copy_sources
 
 ENROLLMENT_INTERVAL_S = 5.0  # after a revision of the first plan, its standbys wait this long
 
@@ -40,10 +41,7 @@ def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
 
 
 def select_failover(target: Target, is_searching: bool) -> Routes:
-    """Return the plan with which a recovery resumes, or an empty plan while it waits.
-
-    It waits for the copy of a surviving cache, which is faster than a replay, unless that stalls.
-    """
+    """Return the plan with which a recovery resumes, or an empty plan while it waits."""
     snapshot, running = target.snapshot, target.snapshot.view.routes
     if target.is_exchanging and target.is_outdated:
         return Routes()
@@ -57,8 +55,7 @@ def select_failover(target: Target, is_searching: bool) -> Routes:
     plan = target.plan
     if not snapshot.is_ready(plan, needs_cache=False) or (is_searching and not running.decode):
         return Routes()
-    is_copying = create_target_scorer(target).ready_s[0, plan[0], np.arange(plan.shape[1])].any()
-    return target.routes if target.is_stalled or not is_copying else Routes()
+    return Routes() if awaits_copies(target) else target.routes
 
 
 def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Holdings:
@@ -85,19 +82,8 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
             claim = replace(claim, min_capacity=min_capacity)
         claims.append(running)
     else:
-        # The lost owners may return, so a replay does not evict anything at first.
-        is_waiting = not target.routes.decode or (
-            not snapshot.is_cached[target_plan[0], np.arange(target_plan.shape[1])].all()
-            and target.now_s - target.changed_at_s < parameters.return_timeout_s
-        )
-        if target.is_exchanging:
-            is_waiting = target.is_outdated
-        claim = claim_plan(snapshot, target_plan, is_urgent=True, is_required=not is_waiting)
-        kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
-        only_copies = Claim(
-            np.zeros_like(snapshot.is_cached), snapshot.is_only_copy, is_urgent=True
-        )
-        claims += [only_copies, kept] if is_waiting else [claim, only_copies, kept]
+        claim, recovery_claims = _claim_recovery(target, running)
+        claims += recovery_claims
     if not view.stages and target.now_s - target.revised_at_s < ENROLLMENT_INTERVAL_S:
         # No standbys, since the next node would move them again.
         return fit_claims(snapshot, [*claims, claim])
@@ -118,3 +104,27 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         is_repair_urgent=not target.is_critical(),
     )
     return fit_claims(snapshot, claims)
+
+
+def _claim_recovery(target: Target, running: Claim) -> tuple[Claim, list[Claim]]:
+    """Return the claim of a recovery's target, and the claims that go before the standbys."""
+    snapshot, plan = target.snapshot, target.plan
+    empty_mask = np.zeros_like(snapshot.is_cached)
+    claim = claim_plan(snapshot, plan, is_urgent=True, is_required=False)
+    kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
+    only_copies = Claim(empty_mask, snapshot.is_only_copy, is_urgent=True)
+    if awaits_copies(target):  # a source's memory goes to the target once its copy is complete
+        claim = replace(
+            claim, min_capacity=min(snapshot.count_capacity(plan), snapshot.token_count)
+        )
+        sources = Claim(empty_mask, find_copy_sources(snapshot, plan), is_urgent=True)
+        return claim, [sources, only_copies, claim, kept]
+    # The lost owners may return, so a replay does not evict anything at first.
+    is_waiting = not target.routes.decode or (
+        not snapshot.is_cached[plan[0], np.arange(plan.shape[1])].all()
+        and target.now_s - target.changed_at_s < snapshot.model.parameters.return_timeout_s
+    )
+    if target.is_outdated if target.is_exchanging else is_waiting:
+        return claim, [only_copies, kept]
+    claim = replace(claim, is_required=True)
+    return claim, [claim, only_copies, kept]

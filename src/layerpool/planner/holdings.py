@@ -70,16 +70,27 @@ def claim_replicas(
     second copies; the others wait until those have moved.
     """
     empty_mask = np.zeros_like(snapshot.is_loaded)
+    is_partial = ~snapshot.is_cached & (snapshot.backlogs < snapshot.view.demand.used_token_count)
+    # Started copies go first, and then the last layers, whose loss makes a replay longest.
+    layer_count = empty_mask.shape[1]
+    copy_ranks = -1.0 * (np.arange(layer_count) + layer_count * (is_partial | snapshot.is_cached))
+    # If the lost owners return, these copies and theirs end the replay.
+    is_surviving = snapshot.create_mask(node.surviving_layers for node in snapshot.nodes)
+    surviving = [
+        Claim(empty_mask, is_surviving),
+        Claim(is_surviving & snapshot.is_loaded, empty_mask),
+    ]
     if snapshot.view.needs_recovery and snapshot.view.stages:  # only the target uses the links
-        yield target
+        yield from (target, surviving[0])
         yield Claim(empty_mask, snapshot.select_second_copies(0.5 * ~target.has_cache))
         yield Claim(empty_mask, snapshot.is_cached)
+        yield Claim(empty_mask, is_partial, ranks=snapshot.backlogs)
         yield Claim(snapshot.is_loaded, empty_mask)
         return
     masks = create_standby_masks(snapshot, standbys)
     second, is_standby_node = masks[0], find_standby_nodes(snapshot)[:, None]
     if snapshot.standby_mode != "warm":
-        yield target
+        yield from (target, *surviving)
         yield Claim(second, empty_mask)
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
@@ -87,18 +98,19 @@ def claim_replicas(
         if not is_moving:  # any other node's copy stays only if another one will replace it
             existing &= is_standby_node | second.any(axis=0)
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
-        yield Claim(empty_mask, existing, is_urgent=True)
+        yield surviving[0]
+        yield Claim(empty_mask, existing, is_urgent=True, ranks=copy_ranks)
         # When the cache reserve grows, a copy stays until its replacement is warm.
         is_replaced = second.any(axis=0) & bool(snapshot.view.demand.running_count)
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
-        yield target
+        yield from (target, surviving[1])
         is_other_domain = snapshot.is_other_domain
         is_protected = (existing & is_other_domain & is_standby_node).any(axis=0)
         yield Claim(empty_mask, target.has_cache & is_other_domain & ~is_protected, is_urgent=True)
         is_protected |= (target.has_cache & is_other_domain).any(axis=0)
-        yield Claim(empty_mask, second & ~is_protected, is_urgent=is_repair_urgent)
+        yield Claim(empty_mask, second & ~is_protected, is_repair_urgent, ranks=copy_ranks)
         for mask in masks:
-            yield Claim(empty_mask, mask)
+            yield Claim(empty_mask, mask, ranks=copy_ranks)
             is_due = (
                 snapshot.is_loaded | snapshot.is_cached | (not snapshot.view.demand.running_count)
             )
@@ -106,6 +118,7 @@ def claim_replicas(
             yield Claim(mask & is_due, empty_mask, ranks=ranks)
         if is_moving:
             yield Claim(empty_mask, snapshot.is_cached & is_standby_node)
+            yield Claim(empty_mask, is_partial & is_standby_node & ~existing.any(axis=0))
     if snapshot.standby_mode != "off":
         if not (snapshot.view.demand.running_count or snapshot.view.needs_recovery):
             yield _claim_distant_weights(snapshot, np.any([target.has_cache, *masks], axis=0))

@@ -51,6 +51,9 @@ class NodeView:
     is_paused: bool = False  # paused by the desktop's user, so it stops computing soon
     is_stop_imminent: bool = False  # its pause leaves no time to wait for running streams
     is_drained: bool = False  # by an administrator; it is also `is_leaving`
+    surviving_layers: frozenset[int] = (
+        frozenset()
+    )  # its cache has entries that a replay still lacks
     switch: str = ""  # shared by the nodes behind one uplink; empty: at the network's core
     uplink_bytes_per_s: float = 0.0  # of `switch`, each way; 0: as fast as a typical port
 
@@ -103,6 +106,7 @@ class PipelineView:
     computed_token_count: int = 0  # cumulative, prompts included
     generated_token_count: int = 0  # cumulative
     missing_layers: frozenset[int] = frozenset()  # that no coordinator or origin can supply
+    capacity_tokens_per_s: float = 0.0  # that the last running plan could compute; 0 if unknown
     started_moves: tuple[StartedMove, ...] = ()  # until their cutover, or the loss of their memory
 
     @property
@@ -133,6 +137,7 @@ class Decision:
     probe_nodes: tuple[str, ...] = ()  # measure their sustained speed now
     prompt_stages: tuple[Stage, ...] = ()  # with `stages`: the new plan's prompt route, if any
     admission_limit: int | None = None  # entries per layer that a pending move leaves for requests
+    protected_token_count: int = 0  # entries per layer up to which no stream is preempted
     needs_stop: bool = False  # enter a recovery, in which full nodes can exchange layers
     target: Routes = field(default_factory=Routes)  # the plan that `holdings` lead to, if any
 

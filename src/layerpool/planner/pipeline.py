@@ -31,6 +31,7 @@ from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replanning import Replanner, StepRunner, run_step_without_limit
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.target import Mode, Target
+from layerpool.planner.waits import count_protected_entries
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.status import DrainObstacle
 from layerpool.settings import StandbyMode
@@ -242,11 +243,16 @@ class PipelinePlanner:
         decision = self._decision
         if is_due or has_result:
             decision = self._limit_admission(self._decide_cutover(now_s))
-            decision = replace(decision, target=self._target.routes)
+            decision = replace(
+                decision,
+                target=self._target.routes,
+                protected_token_count=count_protected_entries(self._target),
+            )
             self._decision = Decision(
                 True,
                 decision.holdings,
                 admission_limit=decision.admission_limit,
+                protected_token_count=decision.protected_token_count,
                 target=decision.target,
             )
         if view.demand.running_count and view.is_rebalancing_enabled and not view.needs_recovery:

@@ -175,7 +175,10 @@ class PlanScorer:
         shortages = np.maximum(-free_bytes, 0) / np.maximum(decode_counts, 0.01)
         shortages /= snapshot.cache_bytes
         tolerance = max(1 - model.manifest.max_context_tokens / snapshot.token_count, 0.0)
-        prices += parameters.shortage_price * np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
+        shortage_ratios = np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
+        prices += parameters.shortage_price * shortage_ratios
+        if snapshot.view.needs_recovery and snapshot.view.demand.used_token_count:
+            prices += REPLAY_PRICE * np.sqrt(shortage_ratios)  # that share is preempted
         violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
         min_bytes = sum_table(self._min_sizes)
         if self._vacating_sizes is not None:

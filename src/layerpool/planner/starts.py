@@ -19,11 +19,12 @@ DECODE_NODE_SHARES = np.linspace(0.1, 1.0, 10)
 
 
 def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
-    """Give each layer of an absent or leaving node to the node with room that is ready first."""
+    """Give each layer of an absent, leaving or overfull node to the first ready one with room."""
     snapshot, plan = scorer.snapshot, plan.copy()
     is_vacated = (plan < 0) | ~snapshot.is_usable[plan]
     counts = np.zeros(len(snapshot.nodes))
     sizes = snapshot.weight_bytes + snapshot.cache_bytes
+    is_vacated |= _select_excess_layers(scorer, np.where(is_vacated, -1, plan))
     free_bytes = snapshot.memory_bytes - snapshot.get_owner_masks(plan)[0] @ (
         sizes * ~is_vacated[0]
     )
@@ -35,6 +36,29 @@ def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
         free_bytes[node] -= sizes[layer]
     plan[1] = np.where(is_vacated[1], plan[0], plan[1])
     return plan
+
+
+def _select_excess_layers(scorer: PlanScorer, plan: IntArray) -> BoolArray:
+    """Return by `[route, layer]` what each node must release to have room for the cache in use.
+
+    Prompt layers go first, and then the layers for which another node is ready soonest.
+    """
+    snapshot = scorer.snapshot
+    is_decode, is_prompt = snapshot.get_owner_masks(plan)
+    used_ratio = min(snapshot.view.demand.used_token_count / snapshot.token_count, 1.0)
+    weight_bytes = (is_decode | is_prompt) * snapshot.weight_bytes
+    sizes = snapshot.get_replica_bytes(is_decode | is_prompt, is_decode)
+    sizes = weight_bytes + used_ratio * (sizes - weight_bytes)
+    excess_bytes, is_excess = sizes.sum(axis=1) - snapshot.memory_bytes, np.zeros(plan.shape, bool)
+    ready_s = np.where(is_decode | ~snapshot.is_usable[:, None], np.inf, scorer.ready_s[0]).min(0)
+    for node in np.flatnonzero(excess_bytes > 0):
+        for layer in sorted(
+            np.flatnonzero(sizes[node]), key=lambda i: (is_decode[node, i], ready_s[i])
+        ):
+            if excess_bytes[node] > 0:
+                excess_bytes[node] -= sizes[node, layer]
+                is_excess[:, layer] |= plan[:, layer] == node
+    return is_excess
 
 
 def vacate_slow_nodes(snapshot: Snapshot) -> IntArray:

@@ -160,7 +160,7 @@ class Fence(Record, frozen=True):
 
     base: Revocation  # the last under which microbatches were issued
     sequences: list[TrustedCache]
-    # The fences that ended the preceding bases, oldest first. A worker applies them from the last
+    # The fences that ended the preceding bases, oldest first. A worker applies that of the last
     # base that it knows, and discards all cache if it knows none.
     predecessors: tuple[Fence, ...] = ()
 
@@ -361,6 +361,7 @@ class WorkerReport(Message, frozen=True):
     needs_fence: bool = False  # since its last fence, a memory fault has cost it an owned layer
     sleep_s: float = 0.0  # the rest of the compute thread's sleep for `cpu_fraction`
     switch: str = ""  # as in its `Registration`
+    reads_tcp_state: bool = False  # so `sent_microbatch_counts` omits a connection that is cut
 
     @property
     def has_hung_job(self) -> bool:

@@ -28,6 +28,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     has_cache: bool = True  # False: weights only; a prompt owner adds the prompts in progress
     is_urgent: bool = False  # service or throughput waits for it: transfer at the full link rate
     has_weights: bool = True  # False: only the cache is in memory; the weights go to the disk
+    is_deferred: bool = False  # the copy of the cache waits for other copies on its links
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

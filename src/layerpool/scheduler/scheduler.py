@@ -177,7 +177,8 @@ class Scheduler:
         return self._issuer.update_prompt_lengths(now_s)
 
     def get_trusted_caches(self) -> list[TrustedCache]:
-        caches = [sequence.trusted_cache for sequence in self.admitted.values()]
+        layer_count = self._manifest.layer_count
+        caches = [sequence.get_fenced_cache(layer_count) for sequence in self.admitted.values()]
         return caches + self.prefixes.get_trusted_caches()
 
     def count_trusted_entries(self) -> list[int]:

@@ -39,6 +39,7 @@ class Sequence:
     last_microbatch_id: int = 0  # of its newest token; negative if a previous leader committed it
     retained_lengths: RetainedLengths = ()
     fenced_length: int = 0  # the most entries that a worker kept at the last fence
+    written_length: float = 0  # the most that was issued since then; infinite after an adoption
     priority: Priority = Priority()  # noqa: RUF009
     arrival_s: float = 0.0
     last_progress_s: float = 0.0  # the time of its newest token, or of its first attachment
@@ -171,6 +172,14 @@ class Sequence:
             lengths = tuple((end, max(n - offset, 0)) for end, n in self.trusted_lengths)
         return TrustedCache(self.sequence_id, self.committed_length - offset, lengths)
 
+    def get_fenced_cache(self, layer_count: int) -> TrustedCache:
+        """Return what this leader's fence keeps: every entry, if all issued rows are committed."""
+        cache = self.trusted_cache
+        if self.request is None or self.is_decoding or self.written_length > self.committed_length:
+            return cache
+        lengths = ((layer_count, self.length - self.prefix_length),)
+        return TrustedCache(self.sequence_id, cache.committed_length, lengths)
+
     def enter_state(self, state: SequenceState) -> None:
         if state is not self.state and (self.state, state) not in SEQUENCE_TRANSITIONS:
             raise SequenceStateError(
@@ -208,7 +217,7 @@ class Sequence:
         """Advance by `token_count` tokens, and append their ids to `token_ids`."""
         assert self.request is not None
         start, end = self.issued_length, self.issued_length + token_count
-        self.issued_length = end
+        self.issued_length, self.written_length = end, max(self.written_length, end)
         token_ids += self.get_token_ids(start, end)
         sampling = (self.sampling or self.request.sampling) if end == self.length else None
         exit_layer = layer_count if sampling else self.get_exit_layer(end, layer_count)
@@ -254,7 +263,7 @@ class Sequence:
         self.enter_state(
             SequenceState.PROMPT_ROUTE if stays_on_prompt_route else SequenceState.DECODE_ROUTE
         )
-        self.issued_length = self.committed_length
+        self.issued_length = self.written_length = self.committed_length
         has_unequal_lengths = (
             max(n for _, n in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS
         )

@@ -79,6 +79,7 @@ class SequenceTable:
                 list(entry.token_ids),
                 sequence_id=entry.cache.sequence_id,
                 last_microbatch_id=rank,
+                written_length=math.inf,
                 expiry_s=now_s + ADOPTED_GRACE_S,
                 cached_token_count=entry.cached_token_count,
                 adopted_api_key_id=entry.api_key_id,
@@ -122,7 +123,7 @@ class SequenceTable:
         self.changed_sequences.add(sequence)
         self.prefixes.release_sequence(now_s, sequence)
         sequence.set_prefix(())
-        sequence.unpinned_token_count = sequence.fenced_length = 0
+        sequence.unpinned_token_count = sequence.fenced_length = sequence.written_length = 0
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
         sequence.retained_lengths = ()
         sequence.enter_state(SequenceState.WAITING)

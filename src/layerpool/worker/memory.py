@@ -5,6 +5,7 @@ from __future__ import annotations
 import gc
 import logging
 
+from layerpool.protocol.epochs import get_owned_layers
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
 from layerpool.worker.host import Host
@@ -110,7 +111,10 @@ class MemoryGuard:
         return cache.prepare_free_blocks(min(max_count, spare_count, MAX_PREPARED_BLOCK_COUNT))
 
     def enforce_limit(self, now_s: float) -> bool:
-        """Evict standbys, and later owned layers, while over the limit. Returns whether it did."""
+        """Evict standbys, and later owned layers, while over the limit. Returns whether it did.
+
+        In each of the two groups all weights go before any cache, since a disk has them.
+        """
         node = self._node
         is_memory_low = self._get_free_bytes() < LOW_MEMORY_RATIO * self.limit_bytes
         for cache in node.caches:
@@ -124,17 +128,35 @@ class MemoryGuard:
             return self._unblock_recovery(now_s)
         excess_s = now_s - self._within_limit_s
         self._loader.downloads.clear()
-        candidates = []
         is_trimming = any(cache.is_trimming for cache in node.caches)
-        if excess_s > STANDBY_EVICTION_DELAY_S or (not is_trimming and self.is_limit_imminent()):
-            candidates += [key for key in reversed(node.holdings) if key not in node.owned_layers]
+        if excess_s <= STANDBY_EVICTION_DELAY_S and (is_trimming or not self.is_limit_imminent()):
+            return False
+        groups = [[key for key in reversed(node.holdings) if key not in node.owned_layers]]
         if excess_s > OWNED_EVICTION_DELAY_S:
-            candidates += sorted(node.owned_layers, reverse=True)
-        for layer in candidates:
-            if layer in {*node.layers, *node.caches.layers} and self._get_free_bytes() < 0:
-                logger.warning("evicting layer %d to stay below %d bytes", layer, self.limit_bytes)
-                node.evict_layer(layer)
-        return bool(candidates)
+            groups.append(self._sort_owned_layers())
+        for layers in groups:
+            self._evict_layers(layers, keeps_cache=True)
+            self._evict_layers(layers, keeps_cache=False)
+        return any(groups)
+
+    def _sort_owned_layers(self) -> list[int]:
+        """Those that have moved come first, and then those of the prompt route."""
+        node = self._node
+        plans, incarnation = node.plans[-1:], node.stamp.incarnation if node.plans else 0
+        current_layers = get_owned_layers(plans, node.name, incarnation)
+        return sorted(
+            node.owned_layers,
+            key=lambda key: (key in current_layers, key in node.decode_layers, -key),
+        )
+
+    def _evict_layers(self, layers: list[int], keeps_cache: bool) -> None:
+        node, content = self._node, "weights" if keeps_cache else "cache"
+        for layer in layers:
+            is_held = layer in (node.layers if keeps_cache else node.caches.layers)
+            if is_held and self._get_free_bytes() < 0:
+                message = "evicting the %s of layer %d to stay below %d bytes"
+                logger.warning(message, content, layer, self.limit_bytes)
+                node.evict_layer(layer, keeps_cache)
 
     def _unblock_recovery(self, now_s: float) -> bool:
         """Evict later holdings for urgent weights that do not fit. Returns whether it did.

@@ -227,9 +227,8 @@ class WorkerNode:
         if previous is None:
             self._revocations.clear()
             self.sequence_log = SequenceLogReplica()
-        if pending_fences := self._select_pending_fences(fence):
-            for pending_fence in pending_fences:
-                self.caches.truncate_sequences(pending_fence.sequences)
+        if pending_fence := self._select_pending_fence(fence):
+            self.caches.truncate_sequences(pending_fence.sequences)
         else:
             self.caches.truncate_sequences([])
             self._revocations.clear()
@@ -239,11 +238,13 @@ class WorkerNode:
         self._live_sequence_ids, self._next_sequence_id, self._live_sequences = set(), 0, None
         self._forwarded_ids = {route: {} for route in Route}
 
-    def _select_pending_fences(self, fence: Fence | None) -> list[Fence]:
-        """Return the fences from the last base that this worker knows; none if it knows no base."""
-        fences = [*fence.predecessors, fence] if fence else []
-        indexes = [index for index, entry in enumerate(fences) if entry.base in self._revocations]
-        return fences[indexes[-1] :] if indexes else []
+    def _select_pending_fence(self, fence: Fence | None) -> Fence | None:
+        """Return the fence that ends the last base that this worker knows, if it knows any.
+
+        The worker wrote nothing under later bases, so their fences would remove committed entries.
+        """
+        fences = [fence, *reversed(fence.predecessors)] if fence else []
+        return next((entry for entry in fences if entry.base in self._revocations), None)
 
     def _get_stage_lengths(self, route: Route) -> StageLengths:
         """Report by layer: the leader compares each standby with its own layer's entry count."""
@@ -344,10 +345,11 @@ class WorkerNode:
         self._align_layers()
         self._process_queue()
 
-    def evict_layer(self, layer_index: int) -> None:
+    def evict_layer(self, layer_index: int, keeps_cache: bool = False) -> None:
         """Give up a layer without the leader's consent; it learns of that from the next report."""
         self.layers.pop(layer_index, None)
-        self.caches.remove_layer(layer_index)
+        if not (keeps_cache and layer_index in self.cache.layers):
+            self.caches.remove_layer(layer_index)
 
     def discard_corrupt_layer(self, layer_index: int) -> None:
         """Its cache goes too: no kernel wrote a wrong entry, but the fault may extend to it."""

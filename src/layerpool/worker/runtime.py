@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import math
+import sys
 from collections.abc import Awaitable, Callable
 from itertools import pairwise
 
@@ -195,6 +196,7 @@ class WorkerRuntime:
             received_microbatch_counts={c.peer.name: n for c, n in self._received_counts.items()},
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
+            reads_tcp_state=sys.platform == "linux",
             sleep_s=self.executor.remaining_sleep_s,
         )
 

@@ -185,6 +185,9 @@ class CacheFollower:
         moved_layers = self._prompt_layers ^ node.caches.prompts.layers.keys()
         self._prompt_layers = set(node.caches.prompts.layers)
         changed |= moved_layers | (node.owned_layers - self._live_layers - self._prompt_layers)
+        deferred_layers = frozenset(key for key, h in node.holdings.items() if h.is_deferred)
+        changed |= deferred_layers & self._live_layers - node.owned_layers
+        self._live_layers -= deferred_layers
         self._live_layers = (self._live_layers | node.owned_layers) & node.cache.layers.keys()
         for name, layers in source_layers.items():
             if name not in self._sources:
@@ -195,6 +198,7 @@ class CacheFollower:
             source.interrupted_layers |= changed.intersection(layers)
             needs_request = set(layers) != set(source.layers) or source.interrupted_layers
             source.layers = layers
+            source.has_backlog.set()  # a copy may be deferred no longer
             kept_layers = set(layers) - moved_layers
             source.backlogs = {k: v for k, v in source.backlogs.items() if k in kept_layers}
             if len(kept_layers) < len(layers):
@@ -286,6 +290,7 @@ class CacheFollower:
 
     def _subscribe_layer(self, layer: int) -> None:
         is_pending = layer not in self._live_layers and layer not in self._prompt_layers
+        is_pending &= layer in self._node.holdings and not self._node.holdings[layer].is_deferred
         if is_pending and not self._is_suspended(layer):
             self._live_layers.add(layer)
             for source in map(self._sources.__getitem__, self._writers[layer]):
@@ -421,6 +426,8 @@ class CacheFollower:
                 priority = Priority(TrafficClass.LIVE, rank)
                 candidates.append((priority, self._select_prompts(backlog)))
             if backlog.cache is not node.cache or not node.accepts_copies(layer):
+                continue
+            if holding.is_deferred and not is_tail:
                 continue
             if source.name in degraded_nodes and not is_tail:
                 others = (s for s in self._sources.values() if s.name not in degraded_nodes)

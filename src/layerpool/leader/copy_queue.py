@@ -1,0 +1,116 @@
+"""Orders the copies of cache, so that each node sends one and receives one at a time. No I/O.
+
+Copies that share a link all end late. Until then none of them is of use, each takes the pushes of
+its layer, and a new target discards the bytes of all of them.
+"""
+
+from __future__ import annotations
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+from itertools import chain
+
+from layerpool.leader.epochs import EpochManager
+from layerpool.leader.members import Member
+from layerpool.leader.moves import Content, Move, MoveState, Purpose
+from layerpool.leader.views import ViewTable
+from layerpool.protocol.plans import get_owners
+
+MIN_QUEUED_DURATION_S = 1.0  # of the destination's link; a shorter remainder does not wait
+RATE_WINDOW_S = 3.0
+MIN_LINK_SHARE = 0.1  # a copy that uses less of a link lets another one use that link too
+
+
+@dataclass
+class _Progress:
+    """Of a running copy."""
+
+    start_s: float  # of the present window
+    missing_bytes: int  # at `start_s`
+    bytes_per_s: float = float("inf")  # in the previous window
+
+    def update_rate(self, now_s: float, missing_bytes: int) -> None:
+        if now_s - self.start_s >= RATE_WINDOW_S:
+            self.bytes_per_s = (self.missing_bytes - missing_bytes) / (now_s - self.start_s)
+            self.start_s, self.missing_bytes = now_s, missing_bytes
+
+
+class CopyQueue:
+    def __init__(self, entry_bytes: int, epochs: EpochManager, views: ViewTable) -> None:
+        self.deferred_layers: dict[Member, set[int]] = {}
+        self._entry_bytes = entry_bytes
+        self._epochs = epochs
+        self._views = views
+        self._running: dict[Move, _Progress] = {}
+
+    def update_queue(self, now_s: float, moves: list[Move], is_recovering: bool) -> None:
+        """Select the copies that run. Each destination's `moves` are in its order of transfers."""
+        nodes, previous = self._views.nodes, self._running
+        self.deferred_layers, self._running = defaultdict(set), {}
+        moves = [move for move in moves if self._is_queued(move)]
+        if not moves:
+            return
+        warm_layers = {name: self._views.get_node_warm_layers(name) for name in nodes}
+        if is_recovering:  # all streams wait for the last of the target's copies
+            has_target = any(map(_is_required, moves))
+            for move in moves:
+                if has_target and not _is_required(move):
+                    self.deferred_layers[move.destination].add(move.layer)
+            return
+        owners = list(map(get_owners, (self._epochs.prompt_stages, self._epochs.stages)))
+        senders: set[str] = set()
+        receivers: set[str] = set()
+        for move in self._sort_moves(moves, warm_layers, previous):
+            name, layer = move.destination.name, move.layer
+            sources = [o[layer] for o in owners if layer in warm_layers.get(o.get(layer, ""), ())]
+            source = next((source for source in sources if source not in senders), None)
+            if name in receivers or (sources and source is None):
+                self.deferred_layers[move.destination].add(layer)
+                continue
+            missing_bytes = self._count_missing_bytes(move)
+            progress = self._running[move] = previous.get(move) or _Progress(now_s, missing_bytes)
+            progress.update_rate(now_s, missing_bytes)
+            for end, busy_names in ((source, senders), (name, receivers)):
+                if end and progress.bytes_per_s > MIN_LINK_SHARE * nodes[end].link_bytes_per_s:
+                    busy_names.add(end)
+
+    def _sort_moves(
+        self,
+        moves: list[Move],
+        warm_layers: dict[str, frozenset[int]],
+        running: dict[Move, _Progress],
+    ) -> list[Move]:
+        """A cache that only leaving nodes have goes first, since its loss would cause a replay."""
+        nodes = self._views.nodes
+        safe_layers = set(chain(*(v for k, v in warm_layers.items() if not nodes[k].is_leaving)))
+
+        counts: Counter[Member] = Counter()
+        ranks = {}
+        for move in moves:
+            counts[move.destination] += 1
+            ranks[move] = (
+                move.layer in safe_layers or not _is_required(move),
+                not any(
+                    h.is_urgent for h in move.destination.holdings or () if h.layer == move.layer
+                ),
+                not _is_required(move),
+                move not in running,
+                not move.present_bytes,
+                counts[move.destination],
+                -move.layer,
+            )
+        return sorted(moves, key=ranks.__getitem__)
+
+    def _is_queued(self, move: Move) -> bool:
+        view = self._views.nodes.get(move.destination.name)
+        is_held = move.destination.holdings is not None and move.state is not MoveState.BLOCKED
+        if view is None or not is_held or move.content is not Content.CACHE or move.is_complete:
+            return False
+        return self._count_missing_bytes(move) > MIN_QUEUED_DURATION_S * view.link_bytes_per_s > 0
+
+    def _count_missing_bytes(self, move: Move) -> int:
+        return self._views.get_backlog(move.destination.name, move.layer) * self._entry_bytes
+
+
+def _is_required(move: Move) -> bool:
+    return move.purpose is Purpose.OWNER and move.state is not MoveState.SUPERSEDED

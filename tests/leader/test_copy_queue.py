@@ -1,0 +1,64 @@
+"""Each node sends one copy of cache and receives one at a time."""
+
+from msgspec.structs import replace
+
+from layerpool.leader.copy_queue import RATE_WINDOW_S
+from layerpool.leader.members import Member
+from layerpool.leader.reconciler import Situation
+from layerpool.planner.interface import Decision, Routes
+from layerpool.protocol.plans import Holding, Stage
+from tests.leader.test_reconciler import ALL_LAYERS, ENTRY_BYTES, RUNNING, TwoMembers
+
+TARGET = Routes((Stage("owner", 0, 2), Stage("other", 2, 3), Stage("owner", 3, len(ALL_LAYERS))))
+
+
+class ThreeMembers(TwoMembers):
+    """A link carries a layer's cache in 10 s."""
+
+    def __init__(self):
+        super().__init__()
+        self.third = Member("third", 1, None, self.other.report, 0.0, has_valid_cache=True)
+        self.members.connected["third"] = self.third
+        for member in self.members.connected.values():
+            link_rate = self.entry_count * ENTRY_BYTES / 10
+            member.report = replace(member.report, link_bytes_per_s=link_rate)
+
+    def list_running_copies(self, other, third=(), target=RUNNING, situation=Situation.SERVING):
+        healthy = self.members.update_healthy_members(self.now_s)
+        self.views.update_views(self.now_s, healthy, situation is not Situation.SERVING)
+        layers = {"owner": sorted(ALL_LAYERS), "other": other, "third": third}
+        holdings = {name: tuple(map(Holding, values)) for name, values in layers.items()}
+        decision = Decision(True, holdings, target=target)
+        self.reconciler.reconcile_holdings(self.now_s, decision, healthy, situation)
+        return [
+            (member.name, holding.layer)
+            for member in (self.other, self.third)
+            for holding in self.reconciler.get_assigned_holdings(member, is_pinned=True)
+            if not holding.is_deferred
+        ]
+
+
+def test_started_copy_finishes_before_the_next_one_of_its_source():
+    pool = ThreeMembers()
+    assert pool.list_running_copies([1], [0]) == [("other", 1)]
+    assert pool.list_running_copies([3, 1], [4, 0]) == [("other", 1)]
+    pool.report(cached_token_counts={1: pool.entry_count})
+    assert pool.list_running_copies([3, 1], [4, 0]) == [("other", 1), ("third", 4)]
+
+
+def test_copy_for_the_target_goes_before_a_started_standby():
+    pool = ThreeMembers()
+    assert pool.list_running_copies([], [0]) == [("third", 0)]
+    assert pool.list_running_copies([2], [0], TARGET) == [("other", 2)]
+
+
+def test_stalled_copy_continues_and_holds_no_other_back():
+    pool = ThreeMembers()
+    assert pool.list_running_copies([1], [0]) == [("other", 1)]
+    pool.now_s += RATE_WINDOW_S
+    assert pool.list_running_copies([1], [0]) == [("other", 1), ("third", 0)]
+
+
+def test_recovery_copies_only_the_cache_of_its_target():
+    pool = ThreeMembers()
+    assert pool.list_running_copies([1, 2], [0], TARGET, Situation.RECOVERING) == [("other", 2)]
