@@ -1,8 +1,6 @@
 """A pool without faults, in which one node has the memory to follow more layers than its link."""
 
 import asyncio
-import dataclasses
-import math
 from functools import cache
 
 import pytest
@@ -19,10 +17,6 @@ from tests.simulation.test_slowdown_limits import LOAD, MODEL, create_scenario
 
 DURATION_S = 40
 UNLIMITED_DURATION_S = 10
-LOSSLESS_HARDWARE = dataclasses.replace(ONE_MACHINE, congestion_onset_s=math.inf)
-KNOWN_PAUSE = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-congested-link-pauses-streams.md"
-)
 
 
 def slow_links_down(run):
@@ -38,13 +32,13 @@ def slow_links_down(run):
 
 
 @cache
-def measure_run(seed, has_slowdown=False, hardware=ONE_MACHINE):
+def measure_run(seed, has_slowdown=False):
     """Return the longest pause, and the number of layers whose cache on node `a` is current."""
     start_s = (UNLIMITED_DURATION_S + SETTLING_S) * has_slowdown
     end_s = start_s + DURATION_S
     nodes = (Node("a", 90, 0.6), *(Node(f"s-{index}", 9, 0.9) for index in range(7)))
     scenario = create_scenario(nodes, replace(MODEL, layer_count=24), replace(LOAD, concurrency=24))
-    with start_run(replace(scenario, seed=seed), hardware, PoolOptions(), RunOptions()) as run:
+    with start_run(replace(scenario, seed=seed), ONE_MACHINE, PoolOptions(), RunOptions()) as run:
         if has_slowdown:
             slow_links_down(run)
         run.advance_to(end_s)
@@ -66,21 +60,11 @@ def test_a_full_link_pauses_no_stream(seed):
     assert measure_run(seed)[0] <= cases.MAX_RENDER_PAUSE_S
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [pytest.param(x, marks=[KNOWN_PAUSE(strict=True)] if x == 5 else []) for x in range(1, 17)],
-)
+@pytest.mark.parametrize("seed", range(1, 17))
 def test_a_link_that_slows_down_under_pushes_pauses_no_stream(seed):
     """The links are limited 30 s before the measurement starts.
 
     The backlog at that moment depends on the seed, and on any change of the messages' timing.
     """
-    pause_s, _ = measure_run(seed, has_slowdown=True, hardware=LOSSLESS_HARDWARE)
+    pause_s, _ = measure_run(seed, has_slowdown=True)
     assert pause_s <= cases.MAX_RENDER_PAUSE_S
-
-
-@KNOWN_PAUSE
-@pytest.mark.parametrize("seed", [12, 16])
-def test_a_link_that_slows_down_and_drops_packets_pauses_no_stream(seed):
-    """About one seed in 16 fails, and any change of the messages' timing selects another."""
-    assert measure_run(seed, has_slowdown=True)[0] <= cases.MAX_RENDER_PAUSE_S

@@ -6,6 +6,7 @@ import pytest
 from layerpool.settings import Address
 from layerpool.transport.link import Link
 from layerpool.worker.probes import link as link_probe
+from layerpool.worker.probes import link_monitor
 
 
 class FakeLink:
@@ -23,6 +24,9 @@ class FakeLink:
     @contextlib.asynccontextmanager
     async def connect(self, address, channel):
         yield self
+
+    def count_delivered_bytes(self):
+        return self.link.sent_bytes
 
     def send(self, request):
         self.transfer_durations_s.append(
@@ -46,8 +50,9 @@ def measure_link(monkeypatch):
 async def test_one_download_confirms_a_link_and_one_round_detects_its_slowdown(monkeypatch):
     link, peers = FakeLink(125e6, 0.001), [Address("peer", port) for port in range(5)]
     monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
-    monitor = link_probe.LinkMonitor(link)
-    for _ in range(link_probe.SAMPLE_COUNT + 1):
+    monkeypatch.setattr(link_monitor, "get_time_s", lambda: link.time_s)
+    monitor = link_monitor.LinkMonitor(link)
+    for _ in range(link_monitor.SAMPLE_COUNT + 1):
         link.transfer_durations_s.clear()
         await monitor.probe_peers(peers)
     assert monitor.bytes_per_s == pytest.approx(125e6)
@@ -76,14 +81,15 @@ def test_rate_is_exact_with_jitter(measure_link, bytes_per_s, round_trip_s):
 async def test_capacity_is_at_least_the_recent_traffic(monkeypatch):
     link = FakeLink(40e6, 0.001)
     monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
-    monitor = link_probe.LinkMonitor(link)
+    monkeypatch.setattr(link_monitor, "get_time_s", lambda: link.time_s)
+    monitor = link_monitor.LinkMonitor(link)
     await monitor.probe_peers([Address("peer", 1)])
     link.link.set_conditions(60e6)
     link.link.sent_bytes, link.time_s = 400e6, 4.0
     monitor.record_traffic()
     assert monitor.bytes_per_s == link.link.bytes_per_s == 100e6
-    for _ in range(link_probe.TRAFFIC_SAMPLE_COUNT):
-        link.time_s += link_probe.TRAFFIC_INTERVAL_S
+    for _ in range(link_monitor.TRAFFIC_SAMPLE_COUNT):
+        link.time_s += link_monitor.TRAFFIC_INTERVAL_S
         monitor.record_traffic()
     assert monitor.bytes_per_s == pytest.approx(40e6)
 

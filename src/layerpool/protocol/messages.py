@@ -435,11 +435,16 @@ class Microbatch(Message, frozen=True):
     expected_gap_s: float = 0.0
     is_split: bool = False  # it has only the decode rows, or only the others
     is_deferred: bool = False
+    sent_s: float = 0.0  # by the clock of the worker that sent it
 
     @property
     def is_background(self) -> bool:
         """Whether it yields to the microbatches that running streams wait for."""
         return self.is_deferred or self.route is Route.PROMPT
+
+
+class LateActivations(Message, frozen=True):
+    """Answers a microbatch that has queued in the network, so that its sender checks its link."""
 
 
 # Between a follower of a layer's cache and one of its owners.
@@ -454,6 +459,7 @@ class Subscribe(Message, frozen=True):
     is_late: bool = False  # the last answer waited long behind pushes
     # Does not apply while the follower owns one of `live_layers`.
     max_push_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] = math.inf
+    is_urgent: bool = False  # the plan waits for one of `live_layers`
 
 
 class CacheLengths(Message, frozen=True):

@@ -85,6 +85,7 @@ class DiagnosticLog:
         parts = [
             f"node {name} {status.state}{' degraded' * status.is_degraded}",
             f"speed {status.speed or 0:.2f} busy {busy:4.0%} out {sent:4.0%} in {received:4.0%}",
+            f"link {status.link_bytes_per_s / outgoing.bytes_per_s:4.0%}",
             f"memory {status.memory_used_bytes / max(status.memory_limit_bytes, 1):4.0%}",
             *(f"{key} {_format_layers(layers)}" for key, layers in groups.items() if layers),
             *(

@@ -16,11 +16,15 @@ from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.links import Flow, Link
 from layerpool.simulation.process import Process
 from layerpool.simulation.retransmission import RetransmissionTimer
-from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX, TcpInfo
+from layerpool.transport.connection import (
+    MAX_UNANSWERED_SEGMENT_COUNT,
+    SO_MAX_PACING_RATE,
+    TCP_INFO_PREFIX,
+    TCP_NOTSENT_LOWAT,
+    TcpInfo,
+)
 from layerpool.transport.frames import Buffer
 
-SO_MAX_PACING_RATE = 47
-TCP_NOTSENT_LOWAT = 25
 SOCKET_BUFFER_BYTES = 2 * 2**20
 DEFAULT_HIGH_WATER_BYTES = 512 * 2**10
 MAX_DELAY_SPIKE_S = 0.8
@@ -235,7 +239,11 @@ class Transport(asyncio.Transport):
             is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1),
             self.pipe.retransmission_timer.count_timeouts(self._network.clock.now_s),
         )
-        info = TcpInfo(retransmission_count, acknowledged_bytes=self.pipe.delivered_count)
+        info = TcpInfo(
+            retransmission_count,
+            acknowledged_bytes=self.pipe.delivered_count,
+            unsent_bytes=int(self.pipe.flow.get_backlog_bytes()) - self.get_write_buffer_size(),
+        )
         return TCP_INFO_PREFIX.pack(*info)
 
     def start_protocol(self, protocol: Any) -> None:

@@ -24,8 +24,9 @@ MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
 SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
 MAX_PACING_BYTES_PER_S = 2**31 - 1
+TCP_NOTSENT_LOWAT = 25  # on Linux
 TCP_INFO = 11  # the socket module has it only on Linux
-TCP_INFO_PREFIX = struct.Struct("2xBBB19xI92xQ100xI")  # the fields of `TcpInfo`
+TCP_INFO_PREFIX = struct.Struct("2xBBB19xI92xQ16xI80xI")  # the fields of `TcpInfo`
 MAX_UNANSWERED_SEGMENT_COUNT = 1  # its acknowledgement may be in transit
 
 MessageType = TypeVar("MessageType", bound=Message)
@@ -47,6 +48,7 @@ class TcpInfo(NamedTuple):
     backoff_count: int = 0
     in_flight_segment_count: int = 0
     acknowledged_bytes: int = 0
+    unsent_bytes: int = 0
     peer_window_bytes: int = 0
 
     @property
@@ -76,6 +78,7 @@ class Connection:
         self._has_sent = False
         self._acknowledged_bytes_at_loss: int | None = None
         self._pacing_rate = MAX_PACING_BYTES_PER_S
+        self._max_kernel_backlog_bytes = 0
         self._silent_interval_count = 0
         self._has_frozen = False  # this process, in the last interval
         self._schedule_keep_alive()
@@ -91,6 +94,11 @@ class Connection:
     @property
     def unsent_bytes(self) -> int:
         return 0 if self.is_closed else self._transport.get_write_buffer_size()
+
+    @property
+    def backlog_bytes(self) -> int:
+        """`unsent_bytes`, and on Linux those in the socket's buffer."""
+        return self.unsent_bytes + (self._read_tcp_info() or TcpInfo()).unsent_bytes
 
     @property
     def is_peer_host_responsive(self) -> bool:
@@ -133,6 +141,12 @@ class Connection:
         if rate != self._pacing_rate:
             self._pacing_rate = rate
             self._set_linux_option(socket.SOL_SOCKET, SO_MAX_PACING_RATE, rate)
+
+    def limit_kernel_backlog(self, size_bytes: int) -> None:
+        """Keep the rest in `unsent_bytes`. A socket buffer holds seconds of a slow link."""
+        if size_bytes != self._max_kernel_backlog_bytes:
+            self._max_kernel_backlog_bytes = size_bytes
+            self._set_linux_option(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size_bytes)
 
     def select_reno(self) -> None:
         """Select Reno, which every user may.

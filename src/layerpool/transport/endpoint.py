@@ -42,6 +42,10 @@ class Endpoint:
         self._connections: dict[Connection, None] = {}  # ordered, for repeatable simulations
         self._revoked_certificates = RevokedCertificates()
 
+    def count_delivered_bytes(self) -> int:
+        """Return the payload bytes that it has sent, without those that still wait at this end."""
+        return self.link.sent_bytes - sum(c.backlog_bytes for c in self._connections)
+
     def set_revoked_certificates(self, revoked_certificates: RevokedCertificates) -> None:
         """Close and refuse all connections with revoked peers, in both directions."""
         self._revoked_certificates = revoked_certificates

@@ -58,6 +58,9 @@ PACED_CHUNK_DURATION_S = 0.024  # the kernel spaces their packets
 # period, and its chunks in flight must keep the link busy for the rest.
 LONG_CHUNK_DURATION_S = 0.03
 
+MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES = 64 * 2**10, 2 * 2**20
+MAX_BACKLOG_DURATION_S = 0.05
+
 
 class Priority(NamedTuple):
     traffic_class: TrafficClass
@@ -211,10 +214,12 @@ class Link:
         self.sent_bytes = 0  # of payloads, on all connections
         self.received_bytes = 0
         self.round_trip_s = 0.0  # typical, to other workers
+        self.needs_check = asyncio.Event()  # frames were late, so its rate may have fallen
         self._allows_queueing = False
         self._is_stopped = False
         self._assigned_bytes_per_s = 0.0
         self._carried_bytes_per_s = 0.0
+        self._measured_bytes_per_s = math.inf
         self._recipients_s: dict[str, float] = {}  # by peer: its last urgent chunk
         self._window_start = (-math.inf, 0)  # the time, and `received_bytes` then
         self._received_bytes_per_s = 0.0  # in the last window
@@ -222,6 +227,12 @@ class Link:
     @property
     def bytes_per_s(self) -> float:
         return self.egress.bytes_per_s
+
+    @property
+    def max_backlog_bytes(self) -> int:
+        """For one push and for a connection's unsent bytes, which can no longer be dropped."""
+        size_bytes = int(self.bytes_per_s * MAX_BACKLOG_DURATION_S) or MAX_BACKLOG_BYTES
+        return min(max(size_bytes, MIN_BACKLOG_BYTES), MAX_BACKLOG_BYTES)
 
     def set_conditions(
         self,
@@ -235,18 +246,25 @@ class Link:
         self._allows_queueing = allows_queueing = is_stopped or is_throttled
         is_decoding &= not is_stopped
         self._assigned_bytes_per_s = bytes_per_s
-        self.set_carried_rate(self._carried_bytes_per_s)
+        self._update_rate()
         decode_shares = THROTTLED_DECODE_RATE_SHARES if is_throttled else DECODE_RATE_SHARES
         shares = decode_shares if is_decoding else RATE_SHARES
         for scheduler in (self.ingress, self.egress):
             scheduler.shares = shares | QUEUEING_RATE_SHARES if allows_queueing else shares
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
 
-    def set_carried_rate(self, bytes_per_s: float) -> None:
+    def set_measurements(self, capacity_bytes_per_s: float, carried_bytes_per_s: float) -> None:
         """A probe measures one flow. If several carry more, chunks grow until the link is full."""
-        self._carried_bytes_per_s = bytes_per_s
-        assigned_rate = self._assigned_bytes_per_s
-        rate = min(max(assigned_rate, bytes_per_s), MAX_RATE_CORRECTION * assigned_rate)
+        self._measured_bytes_per_s = capacity_bytes_per_s or math.inf
+        self._carried_bytes_per_s = carried_bytes_per_s
+        self._update_rate()
+
+    def _update_rate(self) -> None:
+        """A slowdown applies at once, since the leader's assignment must cross the full link."""
+        rate = self._assigned_bytes_per_s
+        if MAX_RATE_CORRECTION * self._measured_bytes_per_s < rate:
+            rate = self._measured_bytes_per_s
+        rate = min(max(rate, self._carried_bytes_per_s), MAX_RATE_CORRECTION * rate)
         self.ingress.bytes_per_s = self.egress.bytes_per_s = rate
 
     def _is_ingress_full(self) -> bool:

@@ -1,20 +1,29 @@
-"""Outgoing activation connections."""
+"""Both ends of an activation connection."""
 
 from __future__ import annotations
 
 import asyncio
 import logging
+import math
 from collections import deque
 
+from msgspec.structs import replace
+
+from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray
-from layerpool.protocol.messages import Microbatch
+from layerpool.protocol.messages import LateActivations, Microbatch
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.delay import DelayMeter
 from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.frames import Buffer
+from layerpool.transport.link import Link
 from layerpool.transport.tasks import TaskSet
 from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
 
 RETRY_DELAY_S = 0.2
+MIN_LATE_DELAY_S = 0.1  # longer than a CPU quota stops a process
+LATE_TRANSMISSION_RATIO = 3.0  # of a microbatch's transmission time; it adds to that delay
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +47,7 @@ class ActivationLink:
 
     def send_microbatch(self, microbatch: Microbatch, activations: ByteArray) -> None:
         if self._connection and not self._connection.is_closed:
+            microbatch = replace(microbatch, sent_s=get_time_s())
             self._connection.send(microbatch, [activations.reshape(-1).data])
             self.sent_count += 1
         else:
@@ -55,8 +65,31 @@ class ActivationLink:
                     self._connection = connection
                     for _ in range(len(self._pending)):
                         self.send_microbatch(*self._pending.popleft())
-                    await connection.receive()
+                    while True:
+                        await connection.receive_expected(LateActivations)
+                        endpoint.link.needs_check.set()
             except CONNECTION_ERRORS as error:
                 logger.debug("activation connection to %s ended: %r", self.address, error)
             self.sent_count = 0
             await asyncio.sleep(RETRY_DELAY_S)
+
+
+class ActivationReceiver:
+    """A late microbatch shows a full link at one of the ends, so both check theirs."""
+
+    def __init__(self, connection: Connection, link: Link) -> None:
+        self.peer_name = connection.peer.name
+        self.received_count = 0
+        self._connection = connection
+        self._link = link
+        self._delays = DelayMeter()
+
+    async def receive_microbatch(self) -> tuple[Microbatch, Buffer]:
+        microbatch, payload = await self._connection.receive_expected(Microbatch)
+        self.received_count += 1
+        delay_s = self._delays.measure_delay_s(microbatch.sent_s, get_time_s())
+        transmission_s = len(payload) / (self._link.bytes_per_s or math.inf)
+        if delay_s > MIN_LATE_DELAY_S + LATE_TRANSMISSION_RATIO * transmission_s:
+            self._link.needs_check.set()
+            self._connection.send(LateActivations())
+        return microbatch, payload

@@ -31,10 +31,10 @@ from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.executor import Executor
 from layerpool.worker.host import Host
 from layerpool.worker.jobs import Job
-from layerpool.worker.links import ActivationLink
+from layerpool.worker.links import ActivationLink, ActivationReceiver
 from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
-from layerpool.worker.probes.link import LinkMonitor
+from layerpool.worker.probes.link_monitor import LinkMonitor
 from layerpool.worker.probes.model import run_model_probe
 from layerpool.worker.time_use import TimeUse
 from layerpool.worker.weights.disk import WeightDisk
@@ -105,7 +105,7 @@ class WorkerRuntime:
         self._progress_s = 0.0  # when a job last ended, or the idle compute thread got one
         self._time_use = TimeUse(self.node)
         self._activation_bytes = 0
-        self._received_counts: dict[Connection, int] = {}  # of microbatches; oldest first
+        self._receivers: list[ActivationReceiver] = []  # oldest first
         self._resident_bytes = 0
         self._peak_resident_bytes = 0
         endpoint.link.is_cpu_limited = self._is_cpu_limited
@@ -193,7 +193,7 @@ class WorkerRuntime:
                 for name, link in self._links.items()
                 if not link.is_losing_packets
             },
-            received_microbatch_counts={c.peer.name: n for c, n in self._received_counts.items()},
+            received_microbatch_counts={r.peer_name: r.received_count for r in self._receivers},
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
             reads_tcp_state=sys.platform == "linux",
@@ -214,16 +214,15 @@ class WorkerRuntime:
         self.executor.start_background_task(run_probe)
 
     async def receive_activations(self, connection: Connection) -> None:
-        self._received_counts[connection] = 0
+        self._receivers.append(receiver := ActivationReceiver(connection, self._endpoint.link))
         try:
             while True:
-                microbatch, payload = await connection.receive_expected(Microbatch)
-                self._received_counts[connection] += 1
+                microbatch, payload = await receiver.receive_microbatch()
                 self.node.handle_microbatch(microbatch, payload)
                 self._endpoint.link.ingress.record_bytes(TrafficClass.ACTIVATIONS, len(payload))
                 self._follower.record_activations(len(payload))
         finally:
-            del self._received_counts[connection]
+            self._receivers.remove(receiver)
 
     def send_to_leader(self, message: Message) -> None:
         self._send_to_leader(message)
@@ -310,7 +309,10 @@ class WorkerRuntime:
         return is_degraded and any(job.microbatch.route is Route.DECODE for job in self.node.jobs)
 
     def _get_peers(self) -> list[Address]:
-        return [a for name, a in self._get_addresses().items() if name != self.node.name]
+        """Return the peers for link probes. A throttled one would lower the result."""
+        peers = {name: a for name, a in self._get_addresses().items() if name != self.node.name}
+        degraded_nodes = self.node.assignment.degraded_nodes if self.node.assignment else ()
+        return [a for name, a in peers.items() if name not in degraded_nodes] or [*peers.values()]
 
     def _get_link(self, node: str) -> ActivationLink:
         if node not in self._links:

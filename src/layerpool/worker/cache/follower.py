@@ -244,6 +244,10 @@ class CacheFollower:
                     source.needs_request.set()
             await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
 
+    def _is_needed(self, layer: int) -> bool:
+        """Whether tokens or the plan wait for the layer's entries."""
+        return layer in self._node.owned_layers or self._node.holdings[layer].is_urgent
+
     def _is_third_copy(self, layer: int) -> bool:
         """Whether two healthy owners have a replica, and nothing waits for this third copy."""
         node = self._node
@@ -254,18 +258,21 @@ class CacheFollower:
             or layer not in lengths.prompt_cache_layers
         ]
         degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
-        is_needed = layer in node.owned_layers or node.holdings[layer].is_urgent
-        return not is_needed and len(set(writers) - degraded_nodes) > 1
+        return not self._is_needed(layer) and len(set(writers) - degraded_nodes) > 1
 
     def _is_suspended(self, layer: int) -> bool:
         if layer in self._push_limiter.suspended_at_s and layer not in self._node.owned_layers:
             return True
         until_s = self._suspended_until_s.get(layer, -math.inf)
-        return get_time_s() < until_s and self._is_third_copy(layer)
+        return get_time_s() < until_s and not self._is_needed(layer)
 
     def _suspend_layers(self, source: Source) -> None:
-        """Relieve an overloaded link, on which the owners' pushes and activations wait too."""
-        layers = [k for k in source.layers if k in self._live_layers and self._is_third_copy(k)]
+        """Relieve an overloaded link, on which the owners' pushes and activations wait too.
+
+        Third copies go first. Late pushes would keep no other standby current either.
+        """
+        layers = [k for k in source.layers if k in self._live_layers and not self._is_needed(k)]
+        layers = list(filter(self._is_third_copy, layers)) or layers
         for layer in layers[len(layers) // 2 :]:
             self._live_layers.remove(layer)
             self._suspended_until_s[layer] = get_time_s() + SUSPENSION_DURATION_S
@@ -276,7 +283,7 @@ class CacheFollower:
         node, limiter = self._node, self._push_limiter
         standbys = sorted(
             (node.holdings[layer] for layer in self._writers if layer not in node.owned_layers),
-            key=lambda holding: (self._is_third_copy(holding.layer), not holding.has_weights),
+            key=lambda h: (not h.is_urgent, self._is_third_copy(h.layer), not h.has_weights),
         )
         previous_layers, rate = set(limiter.suspended_at_s), self._endpoint.link.bytes_per_s
         previous_max_rate = limiter.max_bytes_per_s
@@ -321,7 +328,10 @@ class CacheFollower:
             live_layers = frozenset(self._live_layers.intersection(source.layers))
             share = max(len(live_layers), 1) / max(len(self._live_layers), 1)
             stamp, max_rate = self._node.stamp, share * self._push_limiter.max_bytes_per_s
-            connection.send(Subscribe(stamp, source.layers, live_layers, source.is_late, max_rate))
+            is_urgent = any(map(self._is_needed, live_layers))
+            connection.send(
+                Subscribe(stamp, source.layers, live_layers, source.is_late, max_rate, is_urgent)
+            )
             layers = source.interrupted_layers.union(self._get_catch_up_layers(source))
             source.requests.append((get_time_s(), assignment.serial, layers))
             source.interrupted_layers = set()
@@ -335,12 +345,10 @@ class CacheFollower:
 
         A layer in the prompt cache is polled whenever a chunk lacks entries.
         """
-        node = self._node
         if source.requests or source.is_late:
             return False
         return all(
-            layer not in node.owned_layers
-            and not node.holdings[layer].is_urgent
+            not self._is_needed(layer)
             and (backlog := source.backlogs.get(layer)) is not None
             and not backlog.had_missing_entries
             for layer in source.layers
@@ -372,6 +380,7 @@ class CacheFollower:
         request_s, serial, interrupted_layers = source.requests.popleft()
         was_late, source.is_late = source.is_late, get_time_s() - request_s > LATE_ANSWER_S
         if source.is_late:
+            self._endpoint.link.needs_check.set()
             self._endpoint.link.ingress.delay_copies(LATE_COPY_DELAY_S)
             if was_late:  # one late answer may be a brief freeze
                 self._suspend_layers(source)

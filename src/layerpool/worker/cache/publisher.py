@@ -44,9 +44,6 @@ OWNER_UPDATE_INTERVAL_S = 0.08
 STANDBY_UPDATE_INTERVAL_S = 0.16
 MAX_STANDBY_UPDATE_INTERVAL_S = 0.32
 MAX_STANDBY_UPDATES_PER_S = 12.5  # to all standbys together, as far as that interval allows
-MAX_UPDATE_BYTES = 2 * 2**20  # up to MAX_CHUNK_BYTES if one job wrote more to one layer
-MAX_UNSENT_BYTES = 2 * 2**20
-MAX_UNSENT_DURATION_S = 0.03  # of the link; the rest of a queue stays visible to MAX_LAG_S
 DRAIN_POLL_INTERVAL_S = 0.01
 CATCH_UP_COPY_DELAY_S = 0.2
 LATE_COPY_DELAY_S = 0.5  # half of the time between two `Subscribe`s, so that copies never starve
@@ -76,6 +73,11 @@ class Subscription:
     has_items: asyncio.Event = field(default_factory=asyncio.Event)
     needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
 
+    @property
+    def rank(self) -> int:
+        """On a full link, the pushes of the highest rank are the first to be dropped."""
+        return 0 if self.is_owner else 1 if self.request.is_urgent else 2
+
     def apply_pacing_rate(self) -> None:
         max_rate = math.inf if self.is_owner else self.request.max_push_bytes_per_s
         rate = math.inf if self.is_catching_up else min(self.pacing_rate, max_rate)
@@ -103,8 +105,9 @@ class CachePublisher:
 
     def publish_entries(self, job: Job) -> None:
         now_s, entry_bytes = get_time_s(), self._node.cache.entry_bytes
+        max_bytes = self._link.max_backlog_bytes
         for segment in get_written_segments(job) if self._subscriptions else ():
-            step = max(1, MAX_UPDATE_BYTES // (sum(segment.token_counts) * entry_bytes))
+            step = max(1, max_bytes // (sum(segment.token_counts) * entry_bytes))
             for subscription in self._subscriptions.values():
                 layers = [key for key in segment.layers if key in subscription.request.live_layers]
                 for offset in range(0, len(layers), step):
@@ -157,6 +160,7 @@ class CachePublisher:
             await self._validate_follower(subscription.connection, request.stamp)
             subscription.request = request
             if request.is_late:
+                self._link.needs_check.set()
                 self._link.egress.delay_copies(LATE_COPY_DELAY_S)
             self._update_catch_up(subscription)
             sequence_ids, lengths = encode_lengths(caches, request.layers)
@@ -191,7 +195,7 @@ class CachePublisher:
                     queue.popleft()
                 elif get_time_s() - written_s > MAX_LAG_S:
                     queue.popleft()
-                elif connection.unsent_bytes > self._get_max_unsent_bytes():
+                elif connection.unsent_bytes > self._link.max_backlog_bytes:
                     await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
                 else:
                     await self._send_next_update(subscription, pacer)
@@ -207,23 +211,20 @@ class CachePublisher:
         interval_s = max(standby_count / MAX_STANDBY_UPDATES_PER_S, STANDBY_UPDATE_INTERVAL_S)
         return min(interval_s, MAX_STANDBY_UPDATE_INTERVAL_S)
 
-    def _get_max_unsent_bytes(self) -> float:
-        return min(self._link.bytes_per_s * MAX_UNSENT_DURATION_S or math.inf, MAX_UNSENT_BYTES)
-
     async def _send_next_update(self, subscription: Subscription, pacer: UpdatePacer) -> None:
         segments: list[CacheSegment] = []
-        size_bytes = 0
+        size_bytes, max_bytes = 0, self._link.max_backlog_bytes
         for _, item in subscription.queue:
             if isinstance(item, CacheLengths):
                 break
             item_bytes = count_segment_entries(item) * self._node.cache.entry_bytes
-            if segments and size_bytes + item_bytes > MAX_UPDATE_BYTES:
+            if segments and size_bytes + item_bytes > max_bytes:
                 break
             segments.append(item)
             size_bytes += item_bytes
         traffic_class = TrafficClass.TAIL if subscription.is_catching_up else TrafficClass.LIVE
         egress, connection = self._link.egress, subscription.connection
-        priority = Priority(traffic_class, rank=not subscription.is_owner)
+        priority = Priority(traffic_class, subscription.rank)
         async with egress.reserve_chunk(priority, size_bytes) as is_granted:
             if is_granted:
                 for _ in segments:
@@ -231,6 +232,7 @@ class CachePublisher:
                 link_rate = self._link.bytes_per_s
                 subscription.pacing_rate = pacer.record_update(get_time_s(), size_bytes, link_rate)
                 subscription.apply_pacing_rate()
+                connection.limit_kernel_backlog(max_bytes)
                 self._send_entries(connection, merge_segments(segments))
 
     async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:

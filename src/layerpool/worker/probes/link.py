@@ -1,19 +1,16 @@
-"""Measures the rate and the round trip of a worker's link."""
+"""Times downloads from one peer. They show the slowest link on the path to it."""
 
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import math
 import statistics
-from collections import deque
-from collections.abc import Callable
 from typing import NamedTuple
 
-from layerpool.environment import get_random, get_time_s
+from layerpool.environment import get_time_s
 from layerpool.protocol.messages import LINK_PROBE_LAYER, TrafficClass, WeightChunk, WeightRequest
 from layerpool.settings import Address
-from layerpool.transport.connection import CONNECTION_ERRORS
+from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 
 MIN_PROBE_BYTES = 32 * 2**10
@@ -27,13 +24,6 @@ REPEAT_COUNT = 3
 REPEAT_DELAY_S = 0.013
 MAX_CONFIRMING_RATIO = 1.2  # between the durations of a download and of the one that it repeats
 
-PROBE_INTERVAL_S = 6.0
-IDLE_PROBE_INTERVAL_S = 60.0
-SAMPLE_COUNT = 3
-TRAFFIC_INTERVAL_S = 2.0  # much longer than a burst waits in the socket buffers
-TRAFFIC_SAMPLE_COUNT = 3
-SLOWDOWN_RATIO = 0.5  # of the reported rate; other peers are probed at once after such a sample
-
 
 class LinkSample(NamedTuple):
     bytes_per_s: float
@@ -42,59 +32,9 @@ class LinkSample(NamedTuple):
     transfer_s: float  # its duration without the round trip
 
 
-class LinkMonitor:
-    def __init__(self, endpoint: Endpoint) -> None:
-        self._endpoint = endpoint
-        self._round_trips_s: deque[float] = deque(maxlen=5)
-        self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
-        self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
-        self._traffic_start = (get_time_s(), 0, 0)
-
-    @property
-    def bytes_per_s(self) -> float:
-        """The link's capacity: at least what it has just carried; 0 before the first probe."""
-        return max(self._probed_rate, *self._traffic_rates, 0.0) if self._samples else 0.0
-
-    @property
-    def _probed_rate(self) -> float:
-        """Another node's slow link or a busy moment lowers one sample, but not the best."""
-        return max(self._samples).bytes_per_s if self._samples else 0.0
-
-    def record_traffic(self) -> None:
-        link, (start_s, received_bytes, sent_bytes) = self._endpoint.link, self._traffic_start
-        if (duration_s := get_time_s() - start_s) >= TRAFFIC_INTERVAL_S:
-            received_bytes = link.received_bytes - received_bytes
-            sent_bytes = link.sent_bytes - sent_bytes
-            self._traffic_rates.append(max(received_bytes, sent_bytes) / duration_s)
-            link.set_carried_rate(max(self._traffic_rates))
-            self._traffic_start = (get_time_s(), link.received_bytes, link.sent_bytes)
-
-    async def probe_forever(
-        self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
-    ) -> None:
-        last_probe_s = -math.inf
-        while True:
-            await asyncio.sleep(PROBE_INTERVAL_S * get_random().uniform(0.5, 1.5))
-            is_due = get_time_s() - last_probe_s > IDLE_PROBE_INTERVAL_S
-            if is_due or not is_idle() or len(self._samples) < SAMPLE_COUNT:
-                last_probe_s = get_time_s()
-                await self.probe_peers(get_peers())
-
-    async def probe_peers(self, peers: list[Address]) -> None:
-        for address in get_random().sample(peers, min(len(peers), SAMPLE_COUNT)):
-            with contextlib.suppress(*CONNECTION_ERRORS):
-                await self._probe_peer(address)
-            if (
-                not self._samples
-                or self._samples[-1].bytes_per_s >= SLOWDOWN_RATIO * self._probed_rate
-            ):
-                return
-
-    async def _probe_peer(self, address: Address) -> None:
-        best_sample = max(self._samples) if len(self._samples) == SAMPLE_COUNT else None
-        self._samples.append(await measure_link(self._endpoint, address, best_sample))
-        self._round_trips_s.append(self._samples[-1].round_trip_s)
-        self._endpoint.link.round_trip_s = min(self._round_trips_s)
+async def request_download(connection: Connection, size_bytes: int) -> None:
+    connection.send(WeightRequest(LINK_PROBE_LAYER, 0, size_bytes, TrafficClass.PREFETCH))
+    await connection.receive_expected(WeightChunk)
 
 
 async def measure_link(
@@ -108,8 +48,7 @@ async def measure_link(
 
         async def time_download(size_bytes: int) -> float:
             start_s = get_time_s()
-            connection.send(WeightRequest(LINK_PROBE_LAYER, 0, size_bytes, TrafficClass.PREFETCH))
-            await connection.receive_expected(WeightChunk)
+            await request_download(connection, size_bytes)
             return get_time_s() - start_s
 
         round_trip_s = statistics.median([await time_download(0) for _ in range(3)])

@@ -1,0 +1,185 @@
+"""Estimates the rate of a worker's own port (journal/full-links.md).
+
+Every download and all carried traffic are lower bounds of that rate, so one fast peer confirms an
+estimate, and it falls only if several peers fail to.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import math
+from collections import deque
+from collections.abc import Callable
+
+from layerpool.environment import get_random, get_time_s
+from layerpool.settings import Address
+from layerpool.transport.connection import CONNECTION_ERRORS
+from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.tasks import run_concurrently, wait_for_event
+from layerpool.worker.probes.link import REPEAT_COUNT, LinkSample, measure_link, request_download
+
+PROBE_INTERVAL_S = 6.0
+IDLE_PROBE_INTERVAL_S = 60.0
+UNCERTAIN_PROBE_INTERVAL_S = 1.0  # while it has fewer than SAMPLE_COUNT samples
+PROBE_TIMEOUT_S = 3.0
+SAMPLE_COUNT = 3
+PEER_COUNT = 3
+SLOWDOWN_RATIO = 0.5  # of the estimate; other peers are probed at once after such a sample
+TRAFFIC_INTERVAL_S = 2.0
+TRAFFIC_SAMPLE_COUNT = 3
+
+CHECK_TIMEOUT_S = 0.4
+CHECK_ROUND_TRIP_COUNT = 10  # add to that timeout: handshakes, and the growth of TCP's window
+CHECK_PEER_DELAY_S = 0.08  # until the next peer is asked too
+CHECK_INTERVAL_S = 1.0  # at least
+MAX_CHECK_DURATION_RATIO = 3.0  # to the duration of the best sample's download
+CLOCK_TICK_S = 0.005
+
+
+class _RunningClock:
+    """Omits the time for which a CPU quota, a freeze or other work blocks the event loop."""
+
+    def __init__(self) -> None:
+        self._tick_s = get_time_s()
+        self._running_s = 0.0  # at `_tick_s`
+
+    def get_time_s(self) -> float:
+        return self._running_s + min(get_time_s() - self._tick_s, 2 * CLOCK_TICK_S)
+
+    async def run_until(self, end_s: float) -> None:
+        while self._running_s < end_s:
+            await asyncio.sleep(CLOCK_TICK_S)
+            self._running_s, self._tick_s = self.get_time_s(), get_time_s()
+
+
+class LinkMonitor:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._link = endpoint.link
+        self._round_trips_s: deque[float] = deque(maxlen=5)
+        self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
+        self._fast_peer: Address | None = None  # the last one that confirmed the estimate
+        self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
+        self._traffic_start = (get_time_s(), 0, 0)
+
+    @property
+    def bytes_per_s(self) -> float:
+        """The link's capacity: at least what it has just carried; 0 before the first probe."""
+        return max(self._probed_rate, *self._traffic_rates, 0.0) if self._samples else 0.0
+
+    @property
+    def _probed_rate(self) -> float:
+        """A busy moment lowers one sample, but not the best."""
+        return max(self._samples).bytes_per_s if self._samples else 0.0
+
+    def record_traffic(self) -> None:
+        if get_time_s() - self._traffic_start[0] >= TRAFFIC_INTERVAL_S:
+            self._record_carried_rate(self._traffic_start)
+
+    async def probe_forever(
+        self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
+    ) -> None:
+        last_probe_s = -math.inf
+        while True:
+            is_uncertain = len(self._samples) < SAMPLE_COUNT
+            interval_s = UNCERTAIN_PROBE_INTERVAL_S if is_uncertain else PROBE_INTERVAL_S
+            probe_s = get_time_s() + interval_s * get_random().uniform(0.5, 1.5)
+            while await wait_for_event(self._link.needs_check, probe_s - get_time_s()):
+                is_confirmed = await self.check_estimate(get_peers())
+                await asyncio.sleep(CHECK_INTERVAL_S)
+                self._link.needs_check.clear()
+                if not is_confirmed or get_time_s() >= probe_s:
+                    break
+            is_due = get_time_s() - last_probe_s > IDLE_PROBE_INTERVAL_S
+            if is_due or not is_idle() or len(self._samples) < SAMPLE_COUNT:
+                last_probe_s = get_time_s()
+                await self.probe_peers(get_peers())
+
+    async def probe_peers(self, peers: list[Address]) -> None:
+        """Probe a random peer, and further ones while the samples are far below the estimate."""
+        previous = max(self._samples) if len(self._samples) == SAMPLE_COUNT else None
+        min_rate = SLOWDOWN_RATIO * self._probed_rate or math.inf
+        results: list[tuple[LinkSample, Address]] = []
+        for address in self._select_peers(peers, fast_peer_index=1):
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    sample = await measure_link(self._endpoint, address, previous)
+                results.append((sample, address))
+                if sample.bytes_per_s >= min_rate:
+                    break
+        if results:
+            sample, self._fast_peer = max(results)
+            if sample.bytes_per_s < min_rate:
+                self._samples.clear()
+            self._samples.append(sample)
+            self._round_trips_s.append(sample.round_trip_s)
+            self._link.round_trip_s = min(self._round_trips_s)
+            self._publish_rates()
+
+    async def check_estimate(self, peers: list[Address]) -> bool:
+        """Return whether a peer or the traffic confirms the estimate; otherwise lower it.
+
+        A probe takes seconds on a full link, whose traffic shows its rate meanwhile.
+        """
+        if not (self._samples and peers):
+            return True
+        best, clock, start = max(self._samples), _RunningClock(), self._read_counters()
+        timeout_s = CHECK_TIMEOUT_S + CHECK_ROUND_TRIP_COUNT * self._link.round_trip_s
+        max_duration_s = MAX_CHECK_DURATION_RATIO * (best.transfer_s + self._link.round_trip_s)
+        timeout_s += 2 * max_duration_s
+        durations_s, is_confirmed = [timeout_s], asyncio.Event()
+
+        async def repeat_download(index: int, address: Address) -> None:
+            await asyncio.sleep(index * CHECK_PEER_DELAY_S)
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                async with self._endpoint.connect(address, "weights") as connection:
+                    for _ in range(REPEAT_COUNT):
+                        start_s = clock.get_time_s()
+                        await request_download(connection, best.size_bytes)
+                        durations_s.append(clock.get_time_s() - start_s)
+                        if durations_s[-1] <= max_duration_s:
+                            is_confirmed.set()
+                            return
+            await is_confirmed.wait()
+
+        await run_concurrently(
+            clock.run_until(timeout_s),
+            *(repeat_download(*p) for p in enumerate(self._select_peers(peers, fast_peer_index=0))),
+            return_when=asyncio.FIRST_COMPLETED,
+        )
+        carried_rate = self._compute_carried_rate(start)
+        if is_confirmed.is_set() or carried_rate >= SLOWDOWN_RATIO * best.bytes_per_s:
+            return True
+        if self._link.received_bytes == start[1]:  # an outage of the link, or of all peers
+            return True
+        rate = max(best.size_bytes / min(durations_s), carried_rate)
+        self._samples.clear()
+        self._samples.append(best._replace(bytes_per_s=rate, transfer_s=best.size_bytes / rate))
+        self._traffic_rates.clear()
+        self._record_carried_rate(start)
+        return False
+
+    def _select_peers(self, peers: list[Address], fast_peer_index: int) -> list[Address]:
+        """Return random peers. One is known to have been fast, since all others may be slow."""
+        selection = get_random().sample(peers, min(len(peers), PEER_COUNT))
+        if self._fast_peer in peers and self._fast_peer not in selection[: fast_peer_index + 1]:
+            selection = [address for address in selection if address != self._fast_peer]
+            selection.insert(fast_peer_index, self._fast_peer)
+        return selection[:PEER_COUNT]
+
+    def _read_counters(self) -> tuple[float, int, int]:
+        return get_time_s(), self._link.received_bytes, self._endpoint.count_delivered_bytes()
+
+    def _compute_carried_rate(self, start: tuple[float, int, int]) -> float:
+        """Return the rate of the busier direction since `start`, a result of `_read_counters`."""
+        now_s, received_bytes, sent_bytes = self._read_counters()
+        return max(received_bytes - start[1], sent_bytes - start[2]) / max(now_s - start[0], 1e-9)
+
+    def _record_carried_rate(self, start: tuple[float, int, int]) -> None:
+        self._traffic_rates.append(self._compute_carried_rate(start))
+        self._traffic_start = self._read_counters()
+        self._publish_rates()
+
+    def _publish_rates(self) -> None:
+        self._link.set_measurements(self.bytes_per_s, max(self._traffic_rates, default=0.0))
