@@ -125,6 +125,7 @@ async def _serve_worker(config: WorkerConfig) -> None:
         "worker %s of pool %s uses %s", settings.name, credentials.pool_id, config.data_directory
     )
 
+    gc.freeze()  # a collection of the imported modules' objects would stall the stage for 60 ms
     model_digest = ""
     with handle_termination_signals() as shutdown:
         while not shutdown.requested.is_set():

@@ -16,6 +16,7 @@ from layerpool.security.interface import PeerIdentity
 from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_header, encode_frame
 from layerpool.transport.link import Link
+from layerpool.transport.tasks import align_delay_s
 
 MIN_FREEZE_DURATION_S = 3.0
 """After such a freeze of this process, a peer has half of the timeout to show that it is alive."""
@@ -197,7 +198,7 @@ class Connection:
     def _schedule_keep_alive(self) -> None:
         loop = asyncio.get_running_loop()
         self._scheduled_s = loop.time()
-        self._timer = loop.call_later(KEEP_ALIVE_INTERVAL_S, self._send_keep_alive)
+        self._timer = loop.call_later(align_delay_s(KEEP_ALIVE_INTERVAL_S), self._send_keep_alive)
 
     def _send_keep_alive(self) -> None:
         # What is read right after a freeze may be as old as the freeze.

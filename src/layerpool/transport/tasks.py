@@ -7,6 +7,10 @@ import contextlib
 from collections.abc import AsyncIterator, Coroutine
 from typing import Any, NoReturn
 
+from layerpool.environment import get_time_s
+
+TIMER_TICK_S = 0.1
+
 
 class TaskSet:
     """Unlike `asyncio.TaskGroup`, it can be filled before it runs, and raises the plain error."""
@@ -83,3 +87,12 @@ async def wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:
     was_set = event.is_set()
     event.clear()
     return was_set
+
+
+def align_delay_s(delay_s: float) -> float:
+    """Round the end of a periodic delay to a tick, so that a process's timers share one wake-up.
+
+    A wake-up with cold processor caches costs more than most of them (journal/data-path.md).
+    """
+    now_s, tick_s = get_time_s(), min(delay_s, TIMER_TICK_S)
+    return round((now_s + delay_s) / tick_s) * tick_s - now_s

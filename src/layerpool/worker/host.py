@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import os
 import shutil
 import sys
@@ -30,6 +31,11 @@ from layerpool.worker.pages import (
 )
 
 UNCACHE_STEP_BYTES = 32 * 2**20
+
+
+@functools.cache
+def _get_process() -> psutil.Process:
+    return psutil.Process()
 
 
 class DigestVerifier:
@@ -142,4 +148,4 @@ class Host:
         return psutil.virtual_memory().total
 
     def get_resident_bytes(self) -> int:
-        return psutil.Process().memory_info().rss
+        return _get_process().memory_info().rss

@@ -449,6 +449,8 @@ class WorkerNode:
         if not self.jobs and self.caches.movable_layers:
             self.caches.move_layers()
             self._port.handle_assignment(is_new_revocation=False)
+        if not self._queue:
+            return
         microbatches = [microbatch for microbatch, _ in self._queue.values()]
         if self._slowdown.requires_deferral(microbatches + [job.microbatch for job in self.jobs]):
             parts = [part for entry in self._queue.values() for part in defer_prompt_rows(*entry)]

@@ -23,7 +23,7 @@ from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import MAX_CHUNK_BYTES
-from layerpool.transport.tasks import TaskSet
+from layerpool.transport.tasks import TaskSet, align_delay_s
 from layerpool.worker.cache.follower import CacheFollower
 from layerpool.worker.cache.page_population import PagePopulator
 from layerpool.worker.cache.paged import PagedCache
@@ -351,7 +351,7 @@ class WorkerRuntime:
             if any(cache.is_trimming for cache in self.node.caches):
                 await self._continue_trimming()
             else:
-                await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+                await asyncio.sleep(align_delay_s(MAINTENANCE_INTERVAL_S))
 
     async def _continue_trimming(self) -> None:
         """Only this thread may release free blocks, since it may allocate them at any time."""

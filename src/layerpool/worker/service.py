@@ -6,6 +6,8 @@ import asyncio
 import contextlib
 import logging
 
+from msgspec.structs import replace
+
 from layerpool.desktop.advertised_host import HostSelector
 from layerpool.desktop.generation_file import GenerationFile
 from layerpool.desktop.state_files import read_state
@@ -33,13 +35,14 @@ from layerpool.protocol.messages import (
     Welcome,
     WitnessReport,
     WitnessRequest,
+    WorkerReport,
 )
 from layerpool.security.interface import Credentials
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import ProtocolError
-from layerpool.transport.tasks import TaskSet
+from layerpool.transport.tasks import TaskSet, align_delay_s
 from layerpool.worker.cache_expiry import CacheExpiry
 from layerpool.worker.follower_reports import FollowerSchedule
 from layerpool.worker.host import Host
@@ -267,7 +270,7 @@ class Worker:
 
     async def _follow_address_changes(self) -> None:
         while True:
-            await asyncio.sleep(ADDRESS_POLL_INTERVAL_S)
+            await asyncio.sleep(align_delay_s(ADDRESS_POLL_INTERVAL_S))
             if self._registered_incarnations:
                 self._update_address()
 
@@ -402,16 +405,16 @@ class Worker:
     async def _send_reports(self) -> None:
         heartbeat_count = 0
         while True:
-            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            await asyncio.sleep(align_delay_s(HEARTBEAT_INTERVAL_S))
             heartbeat_count += 1
             report: Message = OriginReport(self._weight_server.sent_bytes)
             if self._runtime:
                 leader_connection = self._connections.get(self._get_leader_incarnation())
                 self._cache_expiry.check_timeouts(self._runtime.node, leader_connection)
-                self._send_to_leader(self._runtime.create_report(is_for_leader=True))
+                self._send_to_leader(report := self._runtime.create_report(is_for_leader=True))
             if heartbeat_count % HEARTBEATS_PER_FOLLOWER_REPORT == 0:
-                if self._runtime:
-                    report = self._runtime.create_report(is_for_leader=False)
+                if isinstance(report, WorkerReport):
+                    report = replace(report, samples=[])
                 leader_incarnation = self._get_leader_incarnation()
                 for incarnation, schedule in self._registered_incarnations.items():
                     if incarnation != leader_incarnation and schedule.take_report(report):

@@ -36,7 +36,7 @@ from layerpool.transport.connection import CONNECTION_ERRORS, Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import Priority
-from layerpool.transport.tasks import TaskSet, run_concurrently, wait_for_event
+from layerpool.transport.tasks import TaskSet, align_delay_s, run_concurrently, wait_for_event
 from layerpool.worker.cache.backlog import Backlog, PullTracker
 from layerpool.worker.cache.publisher import (
     CATCH_UP_COPY_DELAY_S,
@@ -336,19 +336,21 @@ class CacheFollower:
             source.requests.append((get_time_s(), assignment.serial, layers))
             source.interrupted_layers = set()
             for _ in range(QUIET_POLL_COUNT):
-                is_requested = await wait_for_event(source.needs_request, POLL_INTERVAL_S)
+                delay_s = align_delay_s(POLL_INTERVAL_S)
+                is_requested = await wait_for_event(source.needs_request, delay_s)
                 if is_requested or not self._is_quiet(source):
                     break
 
     def _is_quiet(self, source: Source) -> bool:
         """Whether the last answer came in time and showed no gap, and no token could wait for one.
 
-        A layer in the prompt cache is polled whenever a chunk lacks entries.
+        A prompt owner polls whenever a chunk lacks entries.
         """
         if source.requests or source.is_late:
             return False
         return all(
-            not self._is_needed(layer)
+            layer not in self._node.decode_layers
+            and (layer in self._node.owned_layers or not self._is_needed(layer))
             and (backlog := source.backlogs.get(layer)) is not None
             and not backlog.had_missing_entries
             for layer in source.layers

@@ -20,12 +20,13 @@ from layerpool.protocol.messages import (
     Subscribe,
     TrafficClass,
 )
+from layerpool.protocol.routes import Route
 from layerpool.transport.chunks import wait_for_egress
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES, Link, Priority
 from layerpool.transport.pacing import UpdatePacer
-from layerpool.transport.tasks import run_concurrently, wait_for_event
+from layerpool.transport.tasks import align_delay_s, run_concurrently, wait_for_event
 from layerpool.worker.cache.updates import (
     count_segment_entries,
     encode_lengths,
@@ -39,11 +40,9 @@ from layerpool.worker.node import WorkerNode
 
 EPOCH_POLL_INTERVAL_S = 0.005
 EPOCH_TIMEOUT_S = 2.0
-# Much of an update's CPU time does not depend on its size. First tokens wait for owners only.
-OWNER_UPDATE_INTERVAL_S = 0.08
-STANDBY_UPDATE_INTERVAL_S = 0.16
-MAX_STANDBY_UPDATE_INTERVAL_S = 0.32
-MAX_STANDBY_UPDATES_PER_S = 12.5  # to all standbys together, as far as that interval allows
+# Much of an update's CPU time does not depend on its size.
+UPDATE_INTERVAL_S = 0.3
+HANDOVER_UPDATE_INTERVAL_S = 0.1  # to a decode owner, since first tokens wait for those updates
 DRAIN_POLL_INTERVAL_S = 0.01
 CATCH_UP_COPY_DELAY_S = 0.2
 LATE_COPY_DELAY_S = 0.5  # half of the time between two `Subscribe`s, so that copies never starve
@@ -68,7 +67,8 @@ class Subscription:
     request: Subscribe
     queue: deque[tuple[float, CacheSegment | CacheLengths]] = field(default_factory=deque)
     is_owner: bool = False  # of a subscribed layer, in the newest plan
-    is_catching_up: bool = False  # also, a cutover is under way
+    is_decode_owner: bool = False  # the same on that route
+    is_catching_up: bool = False  # `is_owner`, and a cutover is under way
     pacing_rate: float = math.inf  # of the last update
     has_items: asyncio.Event = field(default_factory=asyncio.Event)
     needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
@@ -173,8 +173,11 @@ class CachePublisher:
 
     def _update_catch_up(self, subscription: Subscription) -> None:
         plans, request = self._node.plans, subscription.request
-        subscription.is_owner = not request.live_layers.isdisjoint(
-            get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation)
+        subscription.is_owner, subscription.is_decode_owner = (
+            not request.live_layers.isdisjoint(
+                get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation, route)
+            )
+            for route in (None, Route.DECODE)
         )
         was_catching_up = subscription.is_catching_up
         subscription.is_catching_up = subscription.is_owner and len(plans) > 1
@@ -201,15 +204,9 @@ class CachePublisher:
                     await self._send_next_update(subscription, pacer)
             subscription.has_items.clear()
             subscription.needs_flush.clear()
-            await wait_for_event(subscription.needs_flush, self._get_interval_s(subscription))
-
-    def _get_interval_s(self, subscription: Subscription) -> float:
-        if subscription.is_owner:
-            return OWNER_UPDATE_INTERVAL_S
-        subscriptions = self._subscriptions.values()
-        standby_count = sum(bool(s.request.live_layers) and not s.is_owner for s in subscriptions)
-        interval_s = max(standby_count / MAX_STANDBY_UPDATES_PER_S, STANDBY_UPDATE_INTERVAL_S)
-        return min(interval_s, MAX_STANDBY_UPDATE_INTERVAL_S)
+            is_handover = subscription.is_decode_owner
+            delay_s = HANDOVER_UPDATE_INTERVAL_S if is_handover else UPDATE_INTERVAL_S
+            await wait_for_event(subscription.needs_flush, align_delay_s(delay_s))
 
     async def _send_next_update(self, subscription: Subscription, pacer: UpdatePacer) -> None:
         segments: list[CacheSegment] = []
@@ -253,7 +250,7 @@ class CachePublisher:
         self, connection: Connection, segments: list[CacheSegment], recipient_count: int = 1
     ) -> None:
         if not connection.is_closed:  # a revocation closes it, and voids the positions
-            parts = [read_segments(cache, segments) for cache in self._node.caches]
+            parts = [read_segments(cache, segments) for cache in self._node.caches if cache.layers]
             segments = [segment for present_segments, _ in parts for segment in present_segments]
             payloads = [array.data.cast("B") for _, arrays in parts for array in arrays]
             self.sent_bytes += sum(map(len, payloads))

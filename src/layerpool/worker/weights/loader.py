@@ -14,7 +14,7 @@ from layerpool.protocol.messages import TrafficClass, WeightSources
 from layerpool.protocol.status import Transfer
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import Priority
-from layerpool.transport.tasks import run_concurrently, wait_for_event
+from layerpool.transport.tasks import align_delay_s, run_concurrently, wait_for_event
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.weights.disk import WeightDisk
 from layerpool.worker.weights.download import Download, MemorySink, Outcome, WeightClient
@@ -170,7 +170,7 @@ class WeightLoader:
                     await self._read_layer(layer)
                     break
             else:
-                await wait_for_event(self._read_event, POLL_INTERVAL_S)
+                await wait_for_event(self._read_event, align_delay_s(POLL_INTERVAL_S))
 
     async def _read_layer(self, layer: int) -> None:
         """One thread reads while another hashes."""
@@ -238,7 +238,7 @@ class WeightLoader:
             if selection := self._select_download():
                 await self._download_layer(*selection)
             else:
-                await wait_for_event(self._download_event, POLL_INTERVAL_S)
+                await wait_for_event(self._download_event, align_delay_s(POLL_INTERVAL_S))
 
     async def _download_layer(self, layer: int, is_for_disk: bool) -> None:
         if is_for_disk:
@@ -256,7 +256,7 @@ class WeightLoader:
             while not task.done():
                 if not is_current() or self._select_download(layer) != (layer, is_for_disk):
                     return
-                await wait_for_event(self._download_event, POLL_INTERVAL_S)
+                await wait_for_event(self._download_event, align_delay_s(POLL_INTERVAL_S))
         finally:
             task.cancel()
         outcome = task.result()
@@ -307,6 +307,6 @@ class WeightLoader:
                 await self._disk.scan_directory()
             layer = next(filter(self._disk.accepts_layer, self.weights), None)
             if layer is None:
-                await asyncio.sleep(POLL_INTERVAL_S)
+                await asyncio.sleep(align_delay_s(POLL_INTERVAL_S))
             else:
                 await self._disk.store_layer(layer, self.scrubber)
