@@ -281,7 +281,7 @@ async def test_prefetch_fills_the_disk_from_peers_around_the_holdings(pool, monk
     assert worker.get_path(4).exists()
 
 
-async def test_a_busy_worker_prefetches_only_nearby_layers(pool, monkeypatch):
+async def test_a_busy_worker_prefetches_distant_layers_only_after_an_interval(pool, monkeypatch):
     monkeypatch.setattr(weight_disk, "PREFETCH_DELAY_S", 0)
     worker = pool.peers[0]
     worker.store_layers(range(4))
@@ -289,6 +289,8 @@ async def test_a_busy_worker_prefetches_only_nearby_layers(pool, monkeypatch):
     select_layer = worker.runtime._disk.select_prefetch_layer
     assert select_layer(lambda layer: True, is_busy=True) is None
     assert select_layer(lambda layer: True, is_busy=False) == 4
+    monkeypatch.setattr(weight_disk, "BUSY_PREFETCH_INTERVAL_S", 0)
+    assert select_layer(lambda layer: True, is_busy=True) == 4
 
 
 async def test_a_full_disk_is_reported_and_costs_no_layer(pool, monkeypatch, caplog):

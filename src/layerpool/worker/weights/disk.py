@@ -25,6 +25,7 @@ PREFETCH_RESERVE_BYTES = 10 * 10**9
 MIN_FREE_BYTES = 5 * 10**9  # below it, prefetched files are deleted
 PREFETCH_DELAY_S = 10.0  # after the holdings change
 MAX_BUSY_PREFETCH_RANK = 3  # prefetching all layers under load costs 2% of the throughput
+BUSY_PREFETCH_INTERVAL_S = 300.0  # before each layer beyond that rank; a new holding restarts it
 SCAN_INTERVAL_S = 10.0
 
 
@@ -40,6 +41,7 @@ class WeightDisk:
         self._holdings: set[Holding] = set()
         self._ranks = rank_layers(node, (), len(files.layer_files))
         self._changed_s = get_time_s()
+        self._prefetch_start_s = -math.inf  # of the last one
         self._scanned_s = get_time_s()
         self._stored_layer: int | None = None  # being written from memory
 
@@ -63,8 +65,11 @@ class WeightDisk:
     ) -> int | None:
         if get_time_s() - self._changed_s < PREFETCH_DELAY_S:
             return None
+        stable_s = get_time_s() - max(self._changed_s, self._prefetch_start_s)
+        is_limited = is_busy and stable_s < BUSY_PREFETCH_INTERVAL_S
         for layer in (*self.downloads, *self._ranks):
-            max_rank = MAX_BUSY_PREFETCH_RANK if is_busy else math.inf
+            is_resumed = layer in self.downloads and self._prefetch_start_s > self._changed_s
+            max_rank = MAX_BUSY_PREFETCH_RANK if is_limited and not is_resumed else math.inf
             is_missing = (
                 LOADED_RANK < self._ranks[layer] <= max_rank and layer not in self.files.layers
             )
@@ -78,6 +83,7 @@ class WeightDisk:
             self._delete_layers(self._select_evictions(layer))
             if self._ranks[layer] > LOADED_RANK:  # one incomplete prefetch is enough
                 self._discard_prefetches()
+                self._prefetch_start_s = get_time_s()
             writer = WeightFileWriter(self.files, layer)
             self.downloads[layer] = Download(self._get_size(layer), writer, self._thread)
         return self.downloads[layer]

@@ -27,7 +27,7 @@ MAX_RETRY_DELAY_S = 3.0  # reached by a layer that keeps failing
 PREEMPTION_DELAY_S = 3.0  # added before a retry may interrupt another download
 PREFETCH_RETRY_DELAY_S = 20.0
 PREFETCH_PAUSE_S = 2.0  # for all layers, after a failure
-BUSY_SEQUENCE_COUNT = 32  # from here on, only layers near the holdings are prefetched
+BUSY_SEQUENCE_COUNT = 32  # from here on, layers far from the holdings are prefetched slowly
 MAX_FAILURE_DURATION_S = 30.0  # then the worker reports an error
 READ_STEP_BYTES = 16 * 2**20
 THROTTLED_READ_BYTES_PER_S = 100e6  # at the disk's rate, page faults take a whole CPU quota
@@ -130,8 +130,14 @@ class WeightLoader:
         return Priority(TrafficClass.URGENT if is_urgent else TrafficClass.REPAIR, rank)
 
     def _sort_unloaded_layers(self) -> list[int]:
+        """Within a traffic class, started downloads finish first, whatever the order is by now."""
+
+        def get_sort_key(layer: int) -> tuple[TrafficClass, int, float]:
+            (traffic_class, rank), download = self._get_priority(layer), self.downloads.get(layer)
+            return traffic_class, -download.completed_bytes if download else 0, rank
+
         layers = [layer for layer in self._node.holdings if layer not in self._node.layers]
-        return sorted(layers, key=self._get_priority)
+        return sorted(layers, key=get_sort_key)
 
     def _fits_memory(self, layer: int) -> bool:
         return layer in self.downloads or self._has_memory_for(layer)
