@@ -75,6 +75,13 @@ class PeerLinks:
     def get_reports(self) -> dict[str, CoordinatorReport]:
         return {name: peer.report for name, peer in self._get_live_peers() if peer.report}
 
+    def list_weight_sources(self, layer: int) -> list[tuple[str, Address]]:
+        return [
+            (name, peer.address)
+            for name, peer in self._get_live_peers()
+            if peer.report and layer not in peer.report.missing_layers
+        ]
+
     def get_median_unix_time_s(self) -> float:
         """Return the time of the coordinators' majority, so that one wrong clock has no effect."""
         now_s = get_time_s()

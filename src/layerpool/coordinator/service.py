@@ -377,9 +377,11 @@ class Coordinator:
                 for name, health in report.healths.items()
                 if health.is_excluded or health.has_timed_out
             }
-            sources = self._workers.locate_weights(message.layer, degraded_nodes)
-            if message.layer not in self._layer_files.missing_layers:
-                sources.fallbacks.insert(0, (self._settings.name, self._address))
+            layer, switch = message.layer, session.registration.switch
+            coordinators = self._peers.list_weight_sources(layer)
+            if layer not in self._layer_files.missing_layers:
+                coordinators.append((self._settings.name, self._address))
+            sources = self._workers.locate_weights(layer, switch, degraded_nodes, coordinators)
             session.connection.send(sources)
         elif isinstance(message, ModelProbeResult):
             self._model_probes.handle_result(session, message)

@@ -133,8 +133,15 @@ class WorkerRegistry:
         for name, session in self.sessions.items():
             session.request_interval(interval_s if name in foreign_names else MIN_REPORT_INTERVAL_S)
 
-    def locate_weights(self, layer: int, degraded_nodes: Collection[str]) -> WeightSources:
-        peers, origins = [], []
+    def locate_weights(
+        self,
+        layer: int,
+        switch: str,
+        degraded_nodes: Collection[str],
+        coordinators: list[tuple[str, Address]],
+    ) -> WeightSources:
+        """`switch` is the recipient's. `coordinators` are those that have the layer's file."""
+        peers, origins = [], list(coordinators)
         for name, session in self.sessions.items():
             if session.registration.is_origin and session.is_responsive:
                 origins.append((name, session.registration.address))
@@ -145,11 +152,17 @@ class WorkerRegistry:
             ):
                 peers.append((name, session.registration.address))
         get_random().shuffle(peers)
-        get_random().shuffle(origins)
-        healthy_peers = [peer for peer in peers if peer[0] not in degraded_nodes]
+        origins.sort()  # all recipients of a layer ask the same one first, which admits one
+        first_index = layer % max(len(origins), 1)
+        origins = origins[first_index:] + origins[:first_index]
         degraded_peers = [peer for peer in peers if peer[0] in degraded_nodes]
+        peers = [peer for peer in peers if peer[0] not in degraded_nodes]
+        near_peers = [
+            p for p in peers if self.sessions[p[0]].registration.switch == switch
+        ] or peers
+        far_peers = [peer for peer in peers if peer not in near_peers][:MAX_WEIGHT_SOURCE_COUNT]
         return WeightSources(
-            layer, healthy_peers[:MAX_WEIGHT_SOURCE_COUNT], origins + degraded_peers
+            layer, near_peers[:MAX_WEIGHT_SOURCE_COUNT], far_peers + origins + degraded_peers
         )
 
     async def serve_worker(self, connection: Connection) -> None:

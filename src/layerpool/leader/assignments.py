@@ -35,7 +35,8 @@ class AssignmentSender:
         views = term.views.nodes
         switches = {name: view.switch for name, view in views.items() if view.switch}
         uplink_rate = views[member.name].uplink_bytes_per_s if member.name in views else 0.0
-        pacing = (degraded_nodes, is_stopped, link_rate, switches, uplink_rate)
+        remote_rate = term.views.remote_copy_rates.get(member.name, 0.0)
+        pacing = (degraded_nodes, is_stopped, link_rate, switches, uplink_rate, remote_rate)
         incarnations = frozenset(other.incarnation for other in connected.values())
         settlement = term.epochs.settlement
         is_catching_up = settlement is not None and settlement.step is SettlementStep.CATCHING_UP
@@ -62,5 +63,6 @@ class AssignmentSender:
             incarnations,
             switches=switches,
             uplink_bytes_per_s=uplink_rate,
+            remote_copy_bytes_per_s=remote_rate,
         )
         term.port.send_to_worker(member.name, assignment)

@@ -9,6 +9,7 @@ from dataclasses import replace
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.leader.returned_cache import SurvivingCache
+from layerpool.leader.uplinks import divide_uplinks
 from layerpool.planner.interface import NodeView, StartedMove
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.plans import get_owners
@@ -38,6 +39,7 @@ class ViewTable:
         self.leaving_nodes: Collection[str] = ()
         self.missing_layers: frozenset[int] = frozenset()  # no coordinator or origin has them
         self.started_moves: list[StartedMove] = []  # written by `MoveTable`
+        self.remote_copy_rates: dict[str, float] = {}  # as in `Assignment`, by member
         self.get_drained_names = get_drained_names
         self._layer_count = layer_count
         self._scheduler = scheduler
@@ -67,6 +69,7 @@ class ViewTable:
             name: self._create_stopped_view(member, expected_counts, link_rates[name])
             for name, member in stopped.items()
         }
+        self.remote_copy_rates = divide_uplinks(healthy, self.nodes, needs_recovery)
 
     def get_link_rate(self, member: Member) -> float:
         view = self.nodes.get(member.name) or self.stopped_nodes.get(member.name)

@@ -181,6 +181,7 @@ class Assignment(Message, frozen=True):
     member_incarnations: frozenset[int] = frozenset()  # who may follow this worker's cache
     switches: dict[str, str] = {}  # by member; one without an entry is at the network's core
     uplink_bytes_per_s: float = 0.0  # of this worker's switch; 0: as fast as a typical port
+    remote_copy_bytes_per_s: float = 0.0  # of its copies from behind other switches; 0: no limit
 
 
 class LiveSequences(Message, frozen=True):
@@ -261,8 +262,8 @@ class PeerTestRequest(Message, frozen=True):
 
 class WeightSources(Message, frozen=True):
     layer: int
-    peers: list[tuple[str, Address]]
-    fallbacks: list[tuple[str, Address]]  # origins, then degraded peers
+    peers: list[tuple[str, Address]]  # on the recipient's switch, if any is
+    fallbacks: list[tuple[str, Address]]  # other healthy peers, origins, and then degraded peers
 
 
 # Worker to coordinator.

@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from layerpool.environment import get_time_s
 from layerpool.protocol.messages import TrafficClass
+from layerpool.transport.uplink import UplinkPacer
 
 RATE_SHARES = {
     TrafficClass.LIVE: 0.9,
@@ -211,6 +212,7 @@ class Link:
         self.is_cpu_limited: Callable[[], bool] = lambda: False
         self.ingress = LinkScheduler(lambda: self.is_cpu_limited(), self._is_ingress_full)
         self.egress = LinkScheduler(lambda: self.is_cpu_limited())
+        self.uplink = UplinkPacer()
         self.sent_bytes = 0  # of payloads, on all connections
         self.received_bytes = 0
         self.round_trip_s = 0.0  # typical, to other workers

@@ -264,6 +264,12 @@ class WorkerRuntime:
             self._endpoint.link.set_conditions(
                 assignment.link_bytes_per_s, assignment.is_stopped, is_throttled, is_decoding
             )
+            self._endpoint.link.uplink.set_topology(
+                self.node.name,
+                assignment.switches,
+                assignment.uplink_bytes_per_s or assignment.link_bytes_per_s,
+                assignment.remote_copy_bytes_per_s,
+            )
         if is_new_revocation:
             self.publisher.close_connections()
         self.publisher.handle_assignment()

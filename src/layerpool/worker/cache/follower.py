@@ -490,6 +490,7 @@ class CacheFollower:
             assignment, is_busy = self._node.assignment, False
             is_throttled = bool(assignment and source.name in assignment.degraded_nodes)
             size_bytes = link.get_chunk_bytes(priority.traffic_class, is_throttled)
+            await link.uplink.wait_for_chunk(source.name, priority.traffic_class, size_bytes)
             async with link.ingress.reserve_chunk(
                 priority, size_bytes, not is_throttled
             ) as is_granted:

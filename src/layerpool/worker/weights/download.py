@@ -11,6 +11,7 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Executor
 from enum import Enum
+from itertools import takewhile
 from typing import Protocol
 
 import numpy as np
@@ -35,6 +36,7 @@ from layerpool.transport.tasks import run_concurrently
 from layerpool.worker.host import DigestVerifier
 
 SOURCE_COUNTS = {TrafficClass.URGENT: 3, TrafficClass.REPAIR: 2, TrafficClass.PREFETCH: 1}
+FALLBACK_SOURCE_COUNT = 4  # at a cold start, three coordinators and an origin
 MAX_PENDING_WRITE_COUNT = 8
 BUSY_SOURCE_TIMEOUT_S = 1.0
 REFUSAL_INTERVAL_S, MAX_REFUSAL_BURST_COUNT = 0.5, 20
@@ -43,6 +45,8 @@ without a limit the waiting workers of a large pool keep their sources busy."""
 CORRUPT_SOURCE_DELAY_S = 60.0
 UNREACHABLE_SOURCE_DELAY_S = 60.0
 REJECTION_TIMEOUT_S = 1.0
+
+Source = tuple[str, Address]
 
 logger = logging.getLogger(__name__)
 
@@ -184,25 +188,57 @@ class WeightClient:
         now_s, layer, traffic_class = get_time_s(), sources.layer, get_priority().traffic_class
         peers = sorted(sources.peers, key=lambda peer: peer[0] in self.decode_nodes)
         unreachable = [peer for peer in peers if now_s < self._unreachable_until_s.get(peer[0], 0)]
-        source_count = 1 if layer in self._single_source_layers else SOURCE_COUNTS[traffic_class]
-        groups = [([peer for peer in peers if peer not in unreachable], source_count)]
+        is_single = layer in self._single_source_layers
+        outcomes: set[Outcome] = set()
+
+        async def try_sources(candidates: Iterator[Source], admitted: asyncio.Event) -> None:
+            while download.has_unrequested_range and (source := next(candidates, None)):
+                name = source[0]
+                is_corrupt = now_s < self._corrupt_until_s.get((name, layer), 0)
+                if name != self._endpoint.name and not is_corrupt:
+                    outcomes.add(
+                        await self._use_source(source, layer, download, get_priority, admitted.set)
+                    )
+
+        async def use_peers(group: list[Source], count: int) -> None:
+            candidates = iter(group)
+            await run_concurrently(
+                *(try_sources(candidates, asyncio.Event()) for _ in range(count))
+            )
+
+        async def use_fallbacks(group: list[Source], count: int) -> None:
+            """The first that answers decides, so that the origins together send a layer once."""
+            candidates, admitted = iter(group), asyncio.Event()
+
+            async def try_first_source() -> None:
+                await try_sources(
+                    takewhile(lambda _: Outcome.BUSY not in outcomes, candidates), admitted
+                )
+                if not admitted.is_set():
+                    group.clear()
+                    admitted.set()
+
+            async def try_further_sources() -> None:
+                await admitted.wait()
+                await try_sources(candidates, admitted)
+
+            await run_concurrently(
+                try_first_source(), *(try_further_sources() for _ in range(count - 1))
+            )
+
+        groups = [
+            (use_peers, [p for p in peers if p not in unreachable], SOURCE_COUNTS[traffic_class])
+        ]
         if traffic_class is not TrafficClass.PREFETCH:
             idle_sources = [peer for peer in sources.fallbacks if peer[0] not in self.decode_nodes]
             decoding_sources = [peer for peer in sources.fallbacks if peer not in idle_sources]
-            groups += [(idle_sources, source_count), (decoding_sources, 1), (unreachable, 1)]
-        outcomes: set[Outcome] = set()
-
-        async def try_sources(candidates: Iterator[tuple[str, Address]]) -> None:
-            while download.has_unrequested_range and (candidate := next(candidates, None)):
-                name = candidate[0]
-                if name != self._endpoint.name and now_s >= self._corrupt_until_s.get(
-                    (name, layer), 0
-                ):
-                    outcomes.add(await self._use_source(*candidate, layer, download, get_priority))
-
-        for group, count in groups:
-            candidates = iter(group)
-            await run_concurrently(*(try_sources(candidates) for _ in range(count)))
+            groups += [
+                (use_fallbacks, idle_sources, FALLBACK_SOURCE_COUNT),
+                (use_peers, decoding_sources, 1),
+                (use_peers, unreachable, 1),
+            ]
+        for use_sources, group, count in groups:
+            await use_sources(group, 1 if is_single else count)
             if download.completed_bytes == download.size_bytes:
                 return Outcome.COMPLETE
             if outcomes - {Outcome.FAILED}:
@@ -211,14 +247,14 @@ class WeightClient:
 
     async def _use_source(
         self,
-        name: str,
-        address: Address,
+        source: Source,
         layer: int,
         download: Download,
         get_priority: Callable[[], Priority],
+        on_chunk: Callable[[], None],
     ) -> Outcome:
         """COMPLETE means that no range was left to request."""
-        link, outcome = self._endpoint.link, Outcome.COMPLETE
+        (name, address), link, outcome = source, self._endpoint.link, Outcome.COMPLETE
         busy_until_s = -math.inf  # a source that has sent a chunk is waited for until then
         was_throttled = name in self.degraded_nodes
 
@@ -234,6 +270,7 @@ class WeightClient:
                     outcome = Outcome.FAILED
                     break
                 size_bytes = link.get_chunk_bytes(traffic_class, is_throttled)
+                await link.uplink.wait_for_chunk(name, traffic_class, size_bytes)
                 async with link.ingress.reserve_chunk(
                     priority, size_bytes, not is_throttled
                 ) as is_granted:
@@ -248,6 +285,7 @@ class WeightClient:
                         raise
                 if chunk.status == "ok" and len(payload) == end - start:
                     download.store_chunk(name, address, start, payload)
+                    on_chunk()
                     self.received_bytes[traffic_class] += len(payload)
                     busy_until_s = get_time_s() + BUSY_SOURCE_TIMEOUT_S
                     await download.wait_for_writes()
