@@ -182,6 +182,8 @@ class Assignment(Message, frozen=True):
     switches: dict[str, str] = {}  # by member; one without an entry is at the network's core
     uplink_bytes_per_s: float = 0.0  # of this worker's switch; 0: as fast as a typical port
     remote_copy_bytes_per_s: float = 0.0  # of its copies from behind other switches; 0: no limit
+    # By layer: a member with a warm cache that sends this worker's copy beside the owners.
+    standby_sources: dict[int, str] = {}
 
 
 class LiveSequences(Message, frozen=True):

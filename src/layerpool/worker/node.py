@@ -598,7 +598,10 @@ class WorkerNode:
         return layer in self.decode_layers or self.cache.is_populated(layer_cache)
 
     def handle_cache_update(self, update: CacheUpdate, payload: Buffer) -> Verdict:
+        """A standby that the leader has named needs only a stamp of an unrevoked epoch."""
+        sources = self.assignment.standby_sources if self.assignment else {}
         layers = {layer for segment in update.segments for layer in segment.layers}
+        layers = {layer for layer in layers if sources.get(layer) != update.stamp.node}
         verdict = self.validate_stamp(update.stamp, list(layers))
         if verdict is Verdict.ACCEPT:
             self.caches.apply_update(

@@ -3,6 +3,7 @@
 Each writer pushes what it writes after a layer has become live in a `Subscribe`. The lengths in the
 answers show the rest: older entries, and those that a broken or congested connection lost.
 A layer in the prompt cache never becomes live, and pulls only what the prompt route needs.
+A standby that the leader names as a source writes nothing, and so only answers pulls.
 """
 
 from __future__ import annotations
@@ -62,7 +63,7 @@ logger = logging.getLogger(__name__)
 
 @dataclass(eq=False)
 class Source:
-    """A writer that this worker follows."""
+    """A writer that this worker follows, or a standby that sends it a copy."""
 
     name: str
     layers: list[int] = field(default_factory=list)  # in transfer order
@@ -171,10 +172,12 @@ class CacheFollower:
         self._writers, self._former_owners = {}, find_former_owners(node.plans, node.name)
         owners_by_route = [get_owners(get_route_stages(p, r)) for p in node.plans for r in Route]
         source_layers: dict[str, list[int]] = {}
+        standby_sources = node.assignment.standby_sources if node.assignment else {}
         for layer in filter(node.caches.layers.__contains__, node.holdings):
             owners = {route_owners[layer] for route_owners in owners_by_route if route_owners}
             self._writers[layer] = sorted(owners - {node.name})
-            for name in self._writers[layer]:
+            names = {*self._writers[layer], standby_sources.get(layer, node.name)} - {node.name}
+            for name in sorted(names):
                 source_layers.setdefault(name, []).append(layer)
         for name in list(self._sources):
             if is_new_revocation or name not in source_layers:
@@ -401,6 +404,10 @@ class CacheFollower:
         for message, keys in ((newest, layers - delayed_layers), (previous, delayed_layers)):
             if message:
                 backlogs.update(self._create_backlogs(message, keys))
+        # What a standby's cache lacks is no evidence that this one is complete.
+        backlogs = {
+            k: b for k, b in backlogs.items() if not b.is_gap or source.name in self._writers[k]
+        }
         source.backlogs, source.backlog_serial = backlogs, serial
         for layer, backlog in backlogs.items():
             if backlog.is_gap:
@@ -422,7 +429,7 @@ class CacheFollower:
         return backlogs
 
     def _select_backlog(self, source: Source) -> tuple[Priority, Backlog] | None:
-        """Prefer a writer that is not throttled, and one whose link carries no decode steps."""
+        """Prefer a source that is not throttled, a standby, and one without decode steps."""
         node = self._node
         degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
         is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
@@ -450,7 +457,8 @@ class CacheFollower:
                 traffic_class = TrafficClass.LIVE
             else:
                 traffic_class = TrafficClass.URGENT if holding.is_urgent else TrafficClass.REPAIR
-            candidates.append((Priority(traffic_class, rank + is_decoding / 2), backlog))
+            offset = (2 * (source.name in self._writers.get(layer, ())) + is_decoding) / 8
+            candidates.append((Priority(traffic_class, rank + offset), backlog))
         candidates.sort(key=lambda candidate: candidate[0])
         return next((c for c in candidates if self._pulls.has_unrequested_entries(c[1])), None)
 
