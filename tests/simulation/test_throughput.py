@@ -51,10 +51,6 @@ class CutoverLimitError(Exception):
     pass
 
 
-class PauseLimitError(Exception):
-    pass
-
-
 def create_scenario(memory_ratio=2.5, events=(), speed_noise=0.03, disk_mb_s=500):
     pool = PoolTable(pipeline_count=1, speed_noise=speed_noise, disk_mb_s=disk_mb_s)
     scenario = Scenario(
@@ -122,11 +118,8 @@ def test_bursts_of_steal_time_do_not_move_layers_back_and_forth():
                 raise CutoverLimitError(f"{cutover_count} cutovers in {end_s} s")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=PauseLimitError, reason="journal/bug-speed-probes-pause-streams.md"
-)
 def test_probes_of_a_throttled_node_with_costly_tokens_pause_no_stream():
-    """A probe's batch takes 0.86 s on the throttled node. Without probes, no gap reaches 3 s."""
+    """A probe's batch takes 0.86 s on the throttled node, so it must yield to the jobs."""
     for start_s in (5, 10, 15):
         scenario = replace(
             create_scenario(events=[Event(start_s, "throttle", "a", factor=cases.RENDER_FACTOR)]),
@@ -141,8 +134,7 @@ def test_probes_of_a_throttled_node_with_costly_tokens_pause_no_stream():
         with run_until(scenario, start_s + 30) as run:
             records = list(run.load.iterate_records(run.start_s))
         pause_s = collect_measurements(records, math.inf).select_gaps(start_s, start_s + 30).max()
-        if pause_s > cases.MAX_RENDER_PAUSE_S:
-            raise PauseLimitError(f"a gap of {pause_s:.2f} s after a slowdown at {start_s} s")
+        assert pause_s <= cases.MAX_RENDER_PAUSE_S, f"after a slowdown at {start_s} s"
 
 
 @pytest.mark.parametrize("disk_mb_s", [500, 20])

@@ -177,15 +177,17 @@ def test_running_chunk_keeps_no_finished_job_alive(thread):
 
 
 @pytest.mark.parametrize("idle_s", [0.0, 0.1])
-def test_long_probe_steps_delay_different_token_gaps(thread, monkeypatch, idle_s):
+def test_long_probe_steps_yield_to_jobs(thread, monkeypatch, idle_s):
     """At 30% speed, each of the probe's two batches of 32 tokens takes 0.75 s, and a job 0.2 s."""
-    token_s, executor, step_times_s = 0.007, thread.executor, []
+    token_s, executor, latencies_s = 0.007, thread.executor, []
 
-    def forward(activations, layout, cache):
-        if len(activations) > 1:
-            step_times_s.append(thread.now_s)
-        thread.spend_cpu(0.002 + token_s * len(activations))
+    def forward(activations, *arguments):
+        VirtualLayer(thread, 0.002 + token_s * len(activations)).forward(activations, *arguments)
 
+    def record_latency(job):
+        latencies_s.append(thread.now_s - (len(latencies_s) + 1) * interval_s)
+
+    thread.on_job_finished = record_latency
     monkeypatch.setattr(speed_probe, "get_time_s", lambda: thread.now_s)
     monkeypatch.setattr(speed_probe, "get_thread_time_s", lambda: thread.cpu_s)
     executor._backend = SimpleNamespace(create_probe_layer=lambda: SimpleNamespace(forward=forward))
@@ -194,7 +196,7 @@ def test_long_probe_steps_delay_different_token_gaps(thread, monkeypatch, idle_s
     thread.timers += [(i * interval_s, lambda: thread.start_job([0.06])) for i in range(1, 50)]
     executor.start_probe()
     thread.run_until_idle()
-    assert np.diff(step_times_s).min() > 3
+    assert len(latencies_s) > 5 and max(np.diff(latencies_s, prepend=0)) < 0.1
     assert executor.probe_result.cost.token_s == pytest.approx(token_s)
     assert executor.probe_result.sustained_ratio == pytest.approx(0.3, rel=0.15)
 

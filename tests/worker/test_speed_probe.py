@@ -23,7 +23,7 @@ def test_probe_measures_the_cost_and_the_share(monkeypatch, tick_s, share):
         period_count, remainder_s = divmod(clock.cpu_s, 0.1 * share)
         return 0.1 * period_count + remainder_s
 
-    def forward(activations, layout, cache):
+    def forward(activations, layout, cache, yield_thread):
         clock.cpu_s += COST.predict_duration_s(len(activations), layout.attended_token_count)
 
     monkeypatch.setattr(speed_probe, "get_time_s", get_time_s)
@@ -41,7 +41,7 @@ def test_probe_measures_the_cost_and_the_share(monkeypatch, tick_s, share):
 def test_probe_separates_the_cost_of_reading_experts(monkeypatch):
     expected, clock = LayerCost(2e-3, 4e-4, 1.5e-8, 0.06, 8 / 128), SimpleNamespace(time_s=0.0)
 
-    def forward(activations, layout, cache):
+    def forward(activations, layout, cache, yield_thread):
         distinct_count, token_count = len(np.unique(activations, axis=0)), len(activations)
         clock.time_s += expected.predict_duration_s(token_count, layout.attended_token_count)
         clock.time_s += expected.predict_expert_s(distinct_count)

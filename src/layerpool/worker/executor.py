@@ -1,13 +1,13 @@
-"""The compute thread: runs jobs, and speed probes in the time between them."""
+"""The compute thread: runs jobs, and probes that yield to them."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
-import math
 import sys
 from collections import deque
 from collections.abc import Callable
+from typing import NamedTuple
 
 from layerpool.environment import (
     BlockingQueue,
@@ -29,12 +29,13 @@ MAX_PREEMPTION_S = 0.3
 """A preemptible job that has had more than its share may then wait for this long at a time."""
 MAX_PREEMPTION_DEBT_S = 0.6
 """Bounds a negative credit: short jobs cannot repay their waits, and a wait may span a freeze."""
-MAX_PROBE_STEP_S, PROBE_STEP_INTERVAL_S = 0.2, 3.0
-"""After a longer step has delayed a job, the next waits, so that a token gap includes only one."""
 BACKGROUND_SHARE = 0.1
-"""Of the compute thread's time, which a `BackgroundTask` gets although jobs are waiting."""
+SPEED_PROBE_SHARE = 0.02  # it runs when a slowdown has left the token gap no margin
 
-BackgroundTask = Callable[[YieldCallback], None]
+
+class BackgroundTask(NamedTuple):
+    run: Callable[[YieldCallback], None]
+    min_thread_share: float  # that it gets although jobs are waiting
 
 
 class _Stopwatch:
@@ -69,7 +70,7 @@ class Executor:
         self._postponed: deque[Job | BackgroundTask | str] = deque()  # taken during another item
         self._preemption_credit_s = MAX_PREEMPTION_S  # jobs preempt another while it is positive
         self._is_preemptible_job_queued = False
-        self._probe_resume_s = -math.inf
+        self._is_probing = False
         sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
         start_thread(self._run_thread, "compute")
 
@@ -79,11 +80,13 @@ class Executor:
         self._queue.put(job)
 
     def start_probe(self) -> None:
-        self._queue.put("probe")
+        if not self._is_probing:
+            self._is_probing = True
+            self._queue.put(BackgroundTask(self._run_probe, SPEED_PROBE_SHARE))
 
-    def start_background_task(self, task: BackgroundTask) -> None:
+    def start_background_task(self, task: Callable[[YieldCallback], None]) -> None:
         """`task` must call its argument every few milliseconds, and share no state with jobs."""
-        self._queue.put(task)
+        self._queue.put(BackgroundTask(task, BACKGROUND_SHARE))
 
     def stop_thread(self) -> None:
         self._queue.put("stop")
@@ -96,32 +99,23 @@ class Executor:
                 self._loop.call_soon_threadsafe(self._on_error, error)
 
     def _process_queue(self) -> None:
-        probe: SpeedProbe | None = None
-        probe_count = 0
         while True:
-            is_probe_paused = get_time_s() < self._probe_resume_s
-            if probe and (self._is_idle() or (probe.has_expired and not is_probe_paused)):
-                stopwatch = _Stopwatch()
-                if is_probe_paused:
-                    probe.run_untimed_step()
-                elif result := probe.run_step(probe_count + 1):
-                    self.probe_result, probe, probe_count = result, None, probe_count + 1
-                self._yield_cpu(stopwatch.read_times_s()[1])
-                is_long = stopwatch.read_times_s()[0] > MAX_PROBE_STEP_S
-                if is_long and not (is_probe_paused or self._is_idle()):
-                    self._probe_resume_s = get_time_s() + PROBE_STEP_INTERVAL_S
-                continue
             item = self._postponed.popleft() if self._postponed else self._queue.get()
             if isinstance(item, Job):
                 busy_s = self._run_outermost_job(item)
                 del item  # it would keep the weights of released layers resident until the next job
                 self._yield_cpu(busy_s)
-            elif callable(item):
+            elif isinstance(item, BackgroundTask):
                 self._run_background_task(item)
-            elif item == "probe":
-                probe = probe or SpeedProbe(self._backend, self._manifest)
             else:
                 return
+
+    def _run_probe(self, yield_thread: YieldCallback) -> None:
+        probe = SpeedProbe(self._backend, self._manifest)
+        probe_index = self.probe_result.probe_index + 1 if self.probe_result else 1
+        while (result := probe.run_step(probe_index, yield_thread)) is None:
+            pass
+        self._is_probing, self.probe_result = False, result
 
     def _run_background_task(self, task: BackgroundTask) -> None:
         stopwatch, credit_s = _Stopwatch(), 0.0  # jobs go first while it is positive
@@ -131,7 +125,8 @@ class Executor:
             nonlocal stopwatch, credit_s
             elapsed_s, busy_s = stopwatch.read_times_s()
             self._yield_cpu(busy_s)
-            credit_s = min(credit_s + elapsed_s * (1 / BACKGROUND_SHARE - 1), MAX_PREEMPTION_S)
+            credit_s += elapsed_s * (1 / task.min_thread_share - 1)
+            credit_s = min(credit_s, MAX_PREEMPTION_S)
             while credit_s > 0 and not self._is_idle():
                 item = self._postponed.popleft() if self._postponed else self._queue.get()
                 if not isinstance(item, Job):
@@ -145,7 +140,7 @@ class Executor:
                 credit_s = max(credit_s - stopwatch.read_times_s()[0], -MAX_PREEMPTION_S)
             stopwatch = _Stopwatch()
 
-        task(yield_thread)
+        task.run(yield_thread)
         self._postponed += later_items
 
     def _is_idle(self) -> bool:

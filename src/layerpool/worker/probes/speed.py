@@ -13,6 +13,7 @@ from layerpool.models.interface import (
     BatchLayout,
     ByteArray,
     ModelManifest,
+    YieldCallback,
 )
 from layerpool.protocol.measurements import LayerCost, ProbeResult, predict_selected_ratio
 
@@ -51,30 +52,36 @@ class SpeedProbe:
         self._elapsed_durations_s: list[float] = []
         self._start_s, self._start_cpu_s = get_time_s(), get_thread_time_s()
 
-    @property
-    def has_expired(self) -> bool:
-        return get_time_s() - self._start_s >= PROBE_DURATION_S
-
-    def run_step(self, probe_index: int) -> ProbeResult | None:
+    def run_step(
+        self, probe_index: int, yield_thread: YieldCallback = lambda: None
+    ) -> ProbeResult | None:
         """Run one batch, and return the result if it was the last."""
+
+        def yield_without_timing() -> None:
+            nonlocal start_s, start_cpu_s
+            yield_s, yield_cpu_s = get_time_s(), get_thread_time_s()
+            yield_thread()
+            start_cpu_s += get_thread_time_s() - yield_cpu_s
+            start_s += get_time_s() - yield_s
+
         layout_count = len(self._layouts)
         index = len(self._cpu_durations_s) % layout_count
         activations = self._create_activations(index)
         start_s, start_cpu_s = get_time_s(), get_thread_time_s()
-        self._layer.forward(activations, self._layouts[index], self._cache)
+        self._layer.forward(activations, self._layouts[index], self._cache, yield_without_timing)
         self._cpu_durations_s.append(get_thread_time_s() - start_cpu_s)
         self._elapsed_durations_s.append(get_time_s() - start_s)
-        if not self.has_expired or len(self._cpu_durations_s) < layout_count:
+        yield_thread()
+        if (
+            get_time_s() - self._start_s < PROBE_DURATION_S
+            or len(self._cpu_durations_s) < layout_count
+        ):
             return None
         share = (get_thread_time_s() - self._start_cpu_s) / (get_time_s() - self._start_s)
         durations_s = select_durations(self._cpu_durations_s, self._elapsed_durations_s)
         medians_s = (statistics.median(durations_s[i::layout_count]) for i in range(layout_count))
         cost = self._solve_cost(*medians_s)
         return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
-
-    def run_untimed_step(self) -> None:
-        """Run the smallest batch, so that the thread has work while the timed steps are paused."""
-        self._layer.forward(self._activations[:1], self._layouts[0], self._cache)
 
     def _create_activations(self, layout_index: int) -> ByteArray:
         """New values in each step select other experts, which are not in the processor's cache."""
