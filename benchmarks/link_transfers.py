@@ -16,6 +16,7 @@ import itertools
 import statistics
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -42,6 +43,7 @@ from layerpool.protocol.messages import (
     WeightSources,
 )
 from layerpool.protocol.plans import Holding, Plan, Stage
+from layerpool.protocol.routes import Route
 from layerpool.security.authority import PoolAuthority, create_identity, create_pool_authority
 from layerpool.security.credentials import issue_credentials
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
@@ -292,7 +294,7 @@ class BenchmarkWorker:
         server = WeightServer(self._endpoint.link, lambda k: runtime.loader.weights.get(k), None)
         server.files = runtime.files
         handlers = {
-            "activations": runtime.receive_activations,
+            "activations": partial(runtime.receive_activations, Route.DECODE),
             "cache": runtime.publisher.serve_follower,
             "weights": server.serve_weights,
             "control": self._receive_results,

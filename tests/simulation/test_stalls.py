@@ -8,6 +8,7 @@ from layerpool.environment import sleep
 from layerpool.leader.exclusions import MAX_DIAGNOSIS_DURATION_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.messages import MAX_COMPUTE_DURATION_S
+from layerpool.protocol.routes import Route
 from layerpool.transport.connection import MAX_UNANSWERED_SEGMENT_COUNT, TCP_INFO_PREFIX, TcpInfo
 from layerpool.worker import executor
 from tests.simulation import test_planned_moves
@@ -72,7 +73,9 @@ def test_pipeline_that_needs_a_hung_worker_releases_its_other_members(start_pool
 def test_microbatch_that_a_working_connection_delays_is_not_lost(start_pool):
     pool = start_pool([3.1] * 2, standby_mode="off")
     client, (sender, receiver) = start_stream(pool), list_owners(pool)
-    transport = pool.machines[sender].node._port._links[receiver]._connection._transport
+    transport = (
+        pool.machines[sender].node._port._links[receiver, Route.DECODE]._connection._transport
+    )
     epoch = pool.get_status().pipelines[0].epoch
     transport.peer.pause_reading()
     pool.run_for(MAX_DIAGNOSIS_DURATION_S - 2)
@@ -91,7 +94,9 @@ def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(
     """
     pool = start_pool([3.1] * 2, standby_mode="off")
     client, (sender, receiver) = start_stream(pool), list_owners(pool)
-    transport = pool.machines[sender].node._port._links[receiver]._connection._transport
+    transport = (
+        pool.machines[sender].node._port._links[receiver, Route.DECODE]._connection._transport
+    )
     epoch = pool.get_status().pipelines[0].epoch
     transport.pipe.is_broken = True
     info = TcpInfo(backoff_count=1, acknowledged_bytes=1000, peer_window_bytes=2**16)
@@ -111,7 +116,9 @@ def test_connection_that_loses_all_packets_is_replaced_at_the_first_revocation(
 def test_worker_whose_full_link_delays_handshakes_is_not_excluded(start_pool, monkeypatch):
     pool = start_pool([3.1] * 2, standby_mode="off")
     _, (sender, receiver) = start_stream(pool), list_owners(pool)
-    transport = pool.machines[sender].node._port._links[receiver]._connection._transport
+    transport = (
+        pool.machines[sender].node._port._links[receiver, Route.DECODE]._connection._transport
+    )
     connect = pool.network.connect
 
     async def connect_slowly(*arguments):

@@ -9,10 +9,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from layerpool.protocol.epochs import Stamp
+from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
     Assignment,
     CacheSegment,
+    CacheUpdate,
     Microbatch,
     Row,
     TrustedCache,
@@ -113,7 +114,7 @@ class Pipeline:
             reason="",
         )
 
-    def assign_layer(self, names, plans=None, has_cache=True):
+    def assign_layer(self, names, plans=None, has_cache=True, standby_sources=None):
         plans = plans or (self.plan,)
         self.serial += 1
         for replica in map(self.replicas.get, names):
@@ -128,6 +129,7 @@ class Pipeline:
                     frozenset(),
                     None,
                     member_incarnations=frozenset(self.plan.incarnations.values()),
+                    standby_sources=standby_sources or {},
                 )
             )
             replica.node.add_layer(0, mock.Mock())
@@ -199,6 +201,22 @@ async def test_a_new_replica_pulls_each_entry_from_one_writer(pipeline):
     for sequence_id in range(10):
         await replica.wait_for_entries(sequence_id, 1000)
     assert sum(pipeline.count_sent_entries()) == 10_000
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+async def test_a_new_replica_pulls_from_a_standby_only_if_the_leader_names_it(pipeline, is_named):
+    decode, standby, replica = pipeline.replicas.values()
+    pipeline.plan = replace(pipeline.plan, prompt_stages=())
+    pipeline.assign_layer(NAMES[:2])
+    decode.write_entries(1, 0, 1000, is_published=False)
+    await standby.wait_for_entries(1, 1000)
+    decode.address = None  # so that the new replica reaches only the standby
+    pipeline.assign_layer(["replica"], standby_sources={0: "prompt"} if is_named else {})
+    if is_named:
+        await replica.wait_for_entries(1, 1000)
+    else:
+        update = CacheUpdate(standby.node.stamp, [CacheSegment([0], [1], [0], [1])])
+        assert replica.node.handle_cache_update(update, bytes(ENTRY_BYTES)) is Verdict.REJECT
 
 
 async def test_an_idle_pull_connection_is_closed_and_opened_again(pipeline, monkeypatch):

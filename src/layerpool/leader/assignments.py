@@ -10,6 +10,8 @@ from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import Assignment, Fence
 from layerpool.protocol.routes import get_all_stages
 
+PROBE_PEER_COUNT = 8  # until a plan has owners, the members measure their links with these
+
 
 class AssignmentSender:
     def __init__(self, term: Term, create_fence: Callable[[Member], Fence]) -> None:
@@ -27,7 +29,8 @@ class AssignmentSender:
             return
         holdings = term.reconciler.get_assigned_holdings(member, is_pinned)
         owners = {stage.node for plan in plans for stage in get_all_stages(plan)}
-        addresses = {name: m.address for name, m in connected.items() if name in owners}
+        peers = owners or sorted(connected)[:PROBE_PEER_COUNT]
+        addresses = {name: m.address for name, m in connected.items() if name in peers}
         degraded_nodes = frozenset(
             filter(term.placement.planner.is_degraded, (*addresses, member.name))
         )

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from layerpool.leader.members import Member
 from layerpool.planner.interface import NodeView
 
-MAX_UPLINK_SHARE = 0.8  # the office keeps the rest
+MAX_UPLINK_SHARE = 0.75  # of payload, so that the office keeps a fifth
 SERVING_UPLINK_SHARE = 0.25  # for the activations and pushes of a pipeline that runs
 MIN_COPY_COUNT = 3  # assumed for a member whose first chunk the leader has not seen
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import replace
+from statistics import median
 
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
@@ -19,7 +20,7 @@ from layerpool.scheduler.scheduler import Scheduler
 REPORT_AGE_S = 0.3
 """Entries committed within this time are not held against a standby's last report."""
 
-TYPICAL_LINK_RATIO = 1.3
+TYPICAL_LINK_RATIO = 1.15
 SLOW_LINK_RATIO = 2.0
 
 
@@ -117,14 +118,12 @@ class ViewTable:
         """Report one steady rate for all ordinary links, because probes compete with traffic."""
         rates = {name: member.report.link_bytes_per_s for name, member in healthy.items()}
         if measured_rates := [rate for rate in rates.values() if rate]:
-            # Traffic only ever lowers a measurement.
             upper_rate = sorted(measured_rates)[len(measured_rates) * 3 // 4]
-            if (
-                not 1 / TYPICAL_LINK_RATIO
-                < self._typical_link_rate / upper_rate
-                < TYPICAL_LINK_RATIO
-            ):
-                self._typical_link_rate = upper_rate
+            # Workers pace their copies by it, so the highest measurements would fill the links.
+            ordinary_rate = median(r for r in measured_rates if r * SLOW_LINK_RATIO >= upper_rate)
+            ratio = self._typical_link_rate / ordinary_rate
+            if not 1 / TYPICAL_LINK_RATIO < ratio < TYPICAL_LINK_RATIO:
+                self._typical_link_rate = ordinary_rate
         return {
             name: rate
             if rate * SLOW_LINK_RATIO < self._typical_link_rate

@@ -33,7 +33,7 @@ MIN_REPORT_INTERVAL_S = 0.5
 LINK_PROBE_LAYER = -1
 """A `WeightRequest` for this layer returns zeros, to measure the link."""
 
-Channel = Literal["control", "peer", "ledger", "activations", "cache", "weights", "echo"]
+Channel = Literal["control", "peer", "ledger", "activations", "prompts", "cache", "weights", "echo"]
 
 RetainedLengths = tuple[tuple[int, int], ...]
 """Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
@@ -357,7 +357,7 @@ class WorkerReport(Message, frozen=True):
     round_trip_s: float = 0.0  # to other workers; 0 until the first link probe
     prompt_cache_layers: frozenset[int] = frozenset()  # have the prompt route's entries alone
     is_stop_imminent: bool = False  # half of its pause's timeout has elapsed
-    # By peer: the microbatches on the open activation connection to it, and on the one from it.
+    # By peer: the microbatches on the open activation connections to it, and on those from it.
     sent_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     received_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     memory_fault_count: int = 0  # recent times that loaded weights have changed

@@ -25,7 +25,11 @@ RATE_SHARES = {
 }
 """Of the rate that the higher classes leave. The other classes never wait."""
 
-DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.REPAIR: 0.35, TrafficClass.PREFETCH: 0.15}
+DECODE_RATE_SHARES = RATE_SHARES | {
+    TrafficClass.URGENT: 0.6,
+    TrafficClass.REPAIR: 0.35,
+    TrafficClass.PREFETCH: 0.15,
+}
 """For a node of the decode route, where a copy lengthens each hop in proportion to its share."""
 
 THROTTLED_DECODE_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.REPAIR: 0.15}

@@ -46,6 +46,13 @@ TRIM_INTERVAL_S = 0.005
 BUSY_DURATION_S = 60.0
 
 
+def _sum_routes(counts: dict[tuple[str, Route], int]) -> dict[str, int]:
+    sums: dict[str, int] = {}
+    for (name, _), count in counts.items():
+        sums[name] = sums.get(name, 0) + count
+    return sums
+
+
 class WorkerRuntime:
     """Implements `NodePort`."""
 
@@ -99,7 +106,7 @@ class WorkerRuntime:
         self._populator = PagePopulator(
             host, cache, self._follower.request_lengths, self._memory.has_memory_for_cache
         )
-        self._links: dict[str, ActivationLink] = {}
+        self._links: dict[tuple[str, Route], ActivationLink] = {}
         self._link_monitor = LinkMonitor(endpoint)
         self._job_start_s = -BUSY_DURATION_S
         self._progress_s = 0.0  # when a job last ended, or the idle compute thread got one
@@ -112,6 +119,7 @@ class WorkerRuntime:
         self.executor.start_probe()
         tasks.start_task(self.loader.load_layers_forever())
         tasks.start_task(self._maintain_memory())
+        tasks.start_task(self._link_monitor.check_forever(self._get_peers))
         tasks.start_task(
             self._link_monitor.probe_forever(
                 self._get_peers, lambda: not cache.running_sequence_count
@@ -188,12 +196,16 @@ class WorkerRuntime:
             is_stop_imminent=get_time_s() >= self._stop_imminent_s,
             sent_s=get_time_s(),
             prompt_cache_layers=frozenset(node.caches.layers.difference(replica_layers)),
-            sent_microbatch_counts={
-                name: link.sent_count
-                for name, link in self._links.items()
-                if not link.is_losing_packets
-            },
-            received_microbatch_counts={r.peer_name: r.received_count for r in self._receivers},
+            sent_microbatch_counts=_sum_routes(
+                {
+                    key: link.sent_count
+                    for key, link in self._links.items()
+                    if not link.is_losing_packets
+                }
+            ),
+            received_microbatch_counts=_sum_routes(
+                {(r.peer_name, r.route): r.received_count for r in self._receivers}
+            ),
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
             reads_tcp_state=sys.platform == "linux",
@@ -213,8 +225,10 @@ class WorkerRuntime:
 
         self.executor.start_background_task(run_probe)
 
-    async def receive_activations(self, connection: Connection) -> None:
-        self._receivers.append(receiver := ActivationReceiver(connection, self._endpoint.link))
+    async def receive_activations(self, route: Route, connection: Connection) -> None:
+        self._receivers.append(
+            receiver := ActivationReceiver(connection, route, self._endpoint.link)
+        )
         try:
             while True:
                 microbatch, payload = await receiver.receive_microbatch()
@@ -230,7 +244,7 @@ class WorkerRuntime:
     def send_microbatch(self, node: str, microbatch: Microbatch, activations: ByteArray) -> None:
         if node in self._get_addresses():
             self._activation_bytes += activations.size
-            self._get_link(node).send_microbatch(microbatch, activations)
+            self._get_link(node, microbatch.route).send_microbatch(microbatch, activations)
             self._endpoint.link.egress.record_bytes(TrafficClass.ACTIVATIONS, activations.size)
 
     def start_job(self, job: Job) -> None:
@@ -277,18 +291,19 @@ class WorkerRuntime:
         self._follow_layers(is_new_revocation)
         addresses = self._get_addresses()
         successors = [
-            next_stage.node
+            (next_stage.node, route)
             for route in Route
             for stage, next_stage in pairwise(get_route_stages(self.node.plans[-1], route))
             if stage.node == self.node.name
         ]
-        for name, link in list(self._links.items()):
-            is_unused = len(self.node.plans) == 1 and name not in successors
+        for (name, route), link in list(self._links.items()):
+            is_unused = len(self.node.plans) == 1 and (name, route) not in successors
             is_broken = is_new_revocation and link.is_losing_packets
             if is_unused or is_broken or addresses.get(name) != link.address:
-                self._links.pop(name).close()
-        for name in addresses.keys() & successors:
-            self._get_link(name)
+                self._links.pop((name, route)).close()
+        for name, route in successors:
+            if name in addresses:
+                self._get_link(name, route)
         self._send_to_leader(self.create_report(is_for_leader=True))
 
     def handle_memory_fault(self, layer_index: int) -> None:
@@ -320,11 +335,11 @@ class WorkerRuntime:
         degraded_nodes = self.node.assignment.degraded_nodes if self.node.assignment else ()
         return [a for name, a in peers.items() if name not in degraded_nodes] or [*peers.values()]
 
-    def _get_link(self, node: str) -> ActivationLink:
-        if node not in self._links:
+    def _get_link(self, node: str, route: Route) -> ActivationLink:
+        if (node, route) not in self._links:
             address = self._get_addresses()[node]
-            self._links[node] = ActivationLink(self._endpoint, address, self._tasks)
-        return self._links[node]
+            self._links[node, route] = ActivationLink(self._endpoint, address, route, self._tasks)
+        return self._links[node, route]
 
     def _finish_job(self, job: Job) -> None:
         self._time_use.record_job(job)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -37,15 +38,17 @@ from layerpool.protocol.messages import (
     WitnessRequest,
     WorkerReport,
 )
+from layerpool.protocol.routes import Route
 from layerpool.security.interface import Credentials
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
-from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.tasks import TaskSet, align_delay_s
 from layerpool.worker.cache_expiry import CacheExpiry
 from layerpool.worker.follower_reports import FollowerSchedule
 from layerpool.worker.host import Host
+from layerpool.worker.links import CHANNELS
 from layerpool.worker.node import LeaderMessage
 from layerpool.worker.probes.peers import run_peer_test, serve_echo
 from layerpool.worker.runtime import WorkerRuntime
@@ -144,8 +147,8 @@ class Worker:
                 self._tasks.start_task(self._maintain_connection(address))
 
     async def run(self) -> None:
-        handlers = {
-            "activations": self._serve_activations,
+        handlers: dict[str, Handler] = {
+            **{name: partial(self._serve_activations, route) for route, name in CHANNELS.items()},
             "cache": self._serve_cache,
             "echo": serve_echo,
             "weights": self._serve_weights,
@@ -169,8 +172,8 @@ class Worker:
     def _get_weights(self, layer: int) -> ByteArray | None:
         return self._runtime.loader.weights.get(layer) if self._runtime else None
 
-    async def _serve_activations(self, connection: Connection) -> None:
-        await self._get_runtime().receive_activations(connection)
+    async def _serve_activations(self, route: Route, connection: Connection) -> None:
+        await self._get_runtime().receive_activations(route, connection)
 
     async def _serve_cache(self, connection: Connection) -> None:
         await self._get_runtime().publisher.serve_follower(connection)

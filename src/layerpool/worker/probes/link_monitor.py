@@ -27,7 +27,7 @@ SAMPLE_COUNT = 3
 PEER_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the estimate; other peers are probed at once after such a sample
 TRAFFIC_INTERVAL_S = 2.0
-TRAFFIC_SAMPLE_COUNT = 3
+TRAFFIC_SAMPLE_COUNT = 3  # their mean counts, since a large frame is counted at once
 
 CHECK_TIMEOUT_S = 0.4
 CHECK_ROUND_TRIP_COUNT = 10  # add to that timeout: handshakes, and the growth of TCP's window
@@ -60,13 +60,14 @@ class LinkMonitor:
         self._round_trips_s: deque[float] = deque(maxlen=5)
         self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
         self._fast_peer: Address | None = None  # the last one that confirmed the estimate
-        self._traffic_rates: deque[float] = deque(maxlen=TRAFFIC_SAMPLE_COUNT)
-        self._traffic_start = (get_time_s(), 0, 0)
+        self._has_fallen = asyncio.Event()  # by a check; a probe in progress is then outdated
+        self._counters = deque([(get_time_s(), 0, 0)], maxlen=TRAFFIC_SAMPLE_COUNT)
+        self._carried_rate = 0.0  # since the first of `_counters`
 
     @property
     def bytes_per_s(self) -> float:
         """The link's capacity: at least what it has just carried; 0 before the first probe."""
-        return max(self._probed_rate, *self._traffic_rates, 0.0) if self._samples else 0.0
+        return max(self._probed_rate, self._carried_rate) if self._samples else 0.0
 
     @property
     def _probed_rate(self) -> float:
@@ -74,8 +75,10 @@ class LinkMonitor:
         return max(self._samples).bytes_per_s if self._samples else 0.0
 
     def record_traffic(self) -> None:
-        if get_time_s() - self._traffic_start[0] >= TRAFFIC_INTERVAL_S:
-            self._record_carried_rate(self._traffic_start)
+        if get_time_s() - self._counters[-1][0] >= TRAFFIC_INTERVAL_S:
+            self._carried_rate = self._compute_carried_rate(self._counters[0])
+            self._counters.append(self._read_counters())
+            self._publish_rates()
 
     async def probe_forever(
         self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
@@ -84,17 +87,19 @@ class LinkMonitor:
         while True:
             is_uncertain = len(self._samples) < SAMPLE_COUNT
             interval_s = UNCERTAIN_PROBE_INTERVAL_S if is_uncertain else PROBE_INTERVAL_S
-            probe_s = get_time_s() + interval_s * get_random().uniform(0.5, 1.5)
-            while await wait_for_event(self._link.needs_check, probe_s - get_time_s()):
-                is_confirmed = await self.check_estimate(get_peers())
-                await asyncio.sleep(CHECK_INTERVAL_S)
-                self._link.needs_check.clear()
-                if not is_confirmed or get_time_s() >= probe_s:
-                    break
+            if await wait_for_event(self._has_fallen, interval_s * get_random().uniform(0.5, 1.5)):
+                continue
             is_due = get_time_s() - last_probe_s > IDLE_PROBE_INTERVAL_S
             if is_due or not is_idle() or len(self._samples) < SAMPLE_COUNT:
                 last_probe_s = get_time_s()
                 await self.probe_peers(get_peers())
+
+    async def check_forever(self, get_peers: Callable[[], list[Address]]) -> None:
+        while True:
+            await self._link.needs_check.wait()
+            await self._check_estimate(get_peers())
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            self._link.needs_check.clear()
 
     async def probe_peers(self, peers: list[Address]) -> None:
         """Probe a random peer, and further ones while the samples are far below the estimate."""
@@ -108,7 +113,7 @@ class LinkMonitor:
                 results.append((sample, address))
                 if sample.bytes_per_s >= min_rate:
                     break
-        if results:
+        if results and not self._has_fallen.is_set():
             sample, self._fast_peer = max(results)
             if sample.bytes_per_s < min_rate:
                 self._samples.clear()
@@ -117,13 +122,13 @@ class LinkMonitor:
             self._link.round_trip_s = min(self._round_trips_s)
             self._publish_rates()
 
-    async def check_estimate(self, peers: list[Address]) -> bool:
-        """Return whether a peer or the traffic confirms the estimate; otherwise lower it.
+    async def _check_estimate(self, peers: list[Address]) -> None:
+        """Lower the estimate, unless a peer or the traffic confirms it.
 
         A probe takes seconds on a full link, whose traffic shows its rate meanwhile.
         """
         if not (self._samples and peers):
-            return True
+            return
         best, clock, start = max(self._samples), _RunningClock(), self._read_counters()
         timeout_s = CHECK_TIMEOUT_S + CHECK_ROUND_TRIP_COUNT * self._link.round_trip_s
         max_duration_s = MAX_CHECK_DURATION_RATIO * (best.transfer_s + self._link.round_trip_s)
@@ -150,15 +155,17 @@ class LinkMonitor:
         )
         carried_rate = self._compute_carried_rate(start)
         if is_confirmed.is_set() or carried_rate >= SLOWDOWN_RATIO * best.bytes_per_s:
-            return True
+            return
         if self._link.received_bytes == start[1]:  # an outage of the link, or of all peers
-            return True
+            return
         rate = max(best.size_bytes / min(durations_s), carried_rate)
         self._samples.clear()
         self._samples.append(best._replace(bytes_per_s=rate, transfer_s=best.size_bytes / rate))
-        self._traffic_rates.clear()
-        self._record_carried_rate(start)
-        return False
+        self._counters.clear()
+        self._counters.append(self._read_counters())
+        self._carried_rate = carried_rate
+        self._has_fallen.set()
+        self._publish_rates()
 
     def _select_peers(self, peers: list[Address], fast_peer_index: int) -> list[Address]:
         """Return random peers. One is known to have been fast, since all others may be slow."""
@@ -176,10 +183,5 @@ class LinkMonitor:
         now_s, received_bytes, sent_bytes = self._read_counters()
         return max(received_bytes - start[1], sent_bytes - start[2]) / max(now_s - start[0], 1e-9)
 
-    def _record_carried_rate(self, start: tuple[float, int, int]) -> None:
-        self._traffic_rates.append(self._compute_carried_rate(start))
-        self._traffic_start = self._read_counters()
-        self._publish_rates()
-
     def _publish_rates(self) -> None:
-        self._link.set_measurements(self.bytes_per_s, max(self._traffic_rates, default=0.0))
+        self._link.set_measurements(self.bytes_per_s, self._carried_rate)
