@@ -62,3 +62,11 @@ def test_stalled_copy_continues_and_holds_no_other_back():
 def test_recovery_copies_only_the_cache_of_its_target():
     pool = ThreeMembers()
     assert pool.list_running_copies([1, 2], [0], TARGET, Situation.RECOVERING) == [("other", 2)]
+
+
+def test_warm_standby_sends_a_copy_while_the_owner_sends_another():
+    pool = ThreeMembers()
+    pool.report(cached_token_counts={1: pool.entry_count})
+    assert pool.list_running_copies([1, 3], [1]) == [("other", 1), ("other", 3), ("third", 1)]
+    assert pool.reconciler.get_standby_sources(pool.third) == {1: "other"}
+    assert not pool.reconciler.get_standby_sources(pool.other)

@@ -9,6 +9,7 @@ from unittest import mock
 import pytest
 
 from layerpool.gateway.http import ApiError, convert_errors
+from layerpool.protocol.routes import Route
 from layerpool.settings import Address
 from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import MAX_PAYLOAD_BYTES, PREFIX, ProtocolError
@@ -39,8 +40,8 @@ async def test_frame_reader_is_freed_after_an_error(error_type):
 
 async def test_closed_activation_link_is_freed():
     endpoint = mock.Mock(connect=lambda *_: contextlib.nullcontext(connection))
-    connection = mock.Mock(receive=asyncio.Event().wait)
-    link = ActivationLink(endpoint, Address("127.0.0.1", 0), TaskSet())
+    connection = mock.Mock(receive_expected=lambda _: asyncio.Event().wait())
+    link = ActivationLink(endpoint, Address("127.0.0.1", 0), Route.DECODE, TaskSet())
     await asyncio.sleep(0)
     link.close()
     reference = weakref.ref(link)

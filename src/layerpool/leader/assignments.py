@@ -29,7 +29,8 @@ class AssignmentSender:
             return
         holdings = term.reconciler.get_assigned_holdings(member, is_pinned)
         owners = {stage.node for plan in plans for stage in get_all_stages(plan)}
-        peers = owners or sorted(connected)[:PROBE_PEER_COUNT]
+        standby_sources = term.reconciler.get_standby_sources(member)
+        peers = {*(owners or sorted(connected)[:PROBE_PEER_COUNT]), *standby_sources.values()}
         addresses = {name: m.address for name, m in connected.items() if name in peers}
         degraded_nodes = frozenset(
             filter(term.placement.planner.is_degraded, (*addresses, member.name))
@@ -43,7 +44,7 @@ class AssignmentSender:
         incarnations = frozenset(other.incarnation for other in connected.values())
         settlement = term.epochs.settlement
         is_catching_up = settlement is not None and settlement.step is SettlementStep.CATCHING_UP
-        state = (plans, holdings, addresses, pacing, incarnations, is_catching_up)
+        state = (plans, holdings, standby_sources, addresses, pacing, incarnations, is_catching_up)
         if (self.layout_version, state) == member.sent_state:
             return
         fence = self._create_fence(member) if needs_fence else None
@@ -67,5 +68,6 @@ class AssignmentSender:
             switches=switches,
             uplink_bytes_per_s=uplink_rate,
             remote_copy_bytes_per_s=remote_rate,
+            standby_sources=standby_sources,
         )
         term.port.send_to_worker(member.name, assignment)

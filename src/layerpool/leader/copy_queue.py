@@ -38,6 +38,7 @@ class _Progress:
 class CopyQueue:
     def __init__(self, entry_bytes: int, epochs: EpochManager, views: ViewTable) -> None:
         self.deferred_layers: dict[Member, set[int]] = {}
+        self.standby_sources: dict[Member, dict[int, str]] = {}  # as in `Assignment`
         self._entry_bytes = entry_bytes
         self._epochs = epochs
         self._views = views
@@ -47,32 +48,64 @@ class CopyQueue:
         """Select the copies that run. Each destination's `moves` are in its order of transfers."""
         nodes, previous = self._views.nodes, self._running
         self.deferred_layers, self._running = defaultdict(set), {}
+        previous_sources, self.standby_sources = self.standby_sources, defaultdict(dict)
         moves = [move for move in moves if self._is_queued(move)]
         if not moves:
             return
         warm_layers = {name: self._views.get_node_warm_layers(name) for name in nodes}
+        owners = list(map(get_owners, (self._epochs.prompt_stages, self._epochs.stages)))
+
+        def list_sources(move: Move) -> tuple[list[str], list[str]]:
+            """Return the standbys, the present source first, and the owners."""
+            holders = [name for name, layers in warm_layers.items() if move.layer in layers]
+            writers = [o[move.layer] for o in owners if o.get(move.layer) in holders]
+            present = previous_sources.get(move.destination, {}).get(move.layer)
+            standbys = self._sort_standbys(move, holders, writers)
+            return sorted(standbys, key=lambda name: name != present), writers
+
         if is_recovering:  # all streams wait for the last of the target's copies
             has_target = any(map(_is_required, moves))
             for move in moves:
                 if has_target and not _is_required(move):
                     self.deferred_layers[move.destination].add(move.layer)
+                elif standbys := list_sources(move)[0]:
+                    self.standby_sources[move.destination][move.layer] = standbys[0]
             return
-        owners = list(map(get_owners, (self._epochs.prompt_stages, self._epochs.stages)))
         senders: set[str] = set()
         receivers: set[str] = set()
         for move in self._sort_moves(moves, warm_layers, previous):
             name, layer = move.destination.name, move.layer
-            sources = [o[layer] for o in owners if layer in warm_layers.get(o.get(layer, ""), ())]
+            standbys, writers = list_sources(move)
+            sources = standbys + writers
             source = next((source for source in sources if source not in senders), None)
             if name in receivers or (sources and source is None):
                 self.deferred_layers[move.destination].add(layer)
                 continue
+            if source in standbys:
+                self.standby_sources[move.destination][layer] = source
             missing_bytes = self._count_missing_bytes(move)
             progress = self._running[move] = previous.get(move) or _Progress(now_s, missing_bytes)
             progress.update_rate(now_s, missing_bytes)
             for end, busy_names in ((source, senders), (name, receivers)):
                 if end and progress.bytes_per_s > MIN_LINK_SHARE * nodes[end].link_bytes_per_s:
                     busy_names.add(end)
+
+    def _sort_standbys(self, move: Move, holders: list[str], writers: list[str]) -> list[str]:
+        """Omit those on a slower path than an owner. One without decode steps delays no token."""
+        nodes, decode_owners = self._views.nodes, {stage.node for stage in self._epochs.stages}
+        destination = nodes[move.destination.name]
+
+        def get_path_quality(name: str) -> tuple[float, bool]:
+            rate = min(nodes[name].link_bytes_per_s, destination.link_bytes_per_s)
+            return rate, nodes[name].switch == destination.switch
+
+        min_quality = max(map(get_path_quality, writers), default=(0.0, False))
+        standbys = [
+            name
+            for name in holders
+            if name not in (destination.name, *writers) and get_path_quality(name) >= min_quality
+        ]
+        return sorted(standbys, key=decode_owners.__contains__)
 
     def _sort_moves(
         self,

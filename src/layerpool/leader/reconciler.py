@@ -93,6 +93,9 @@ class Reconciler:
             if all(holding.layer != layer for holding in holdings)
         )
 
+    def get_standby_sources(self, member: Member) -> dict[int, str]:
+        return self._copies.standby_sources.get(member, {})
+
     def _follows_decision(self, member: Member, decision: Decision) -> bool:
         """While the model does not fit, holdings stay for the moment when nodes return."""
         is_leaving = self._views.nodes[member.name].is_leaving
