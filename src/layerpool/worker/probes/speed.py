@@ -57,6 +57,11 @@ class SpeedProbe:
     ) -> ProbeResult | None:
         """Run one batch, and return the result if it was the last."""
 
+        layout_count = len(self._layouts)
+        index = len(self._cpu_durations_s) % layout_count
+        activations = self._create_activations(index)
+        start_s, start_cpu_s = get_time_s(), get_thread_time_s()
+
         def yield_without_timing() -> None:
             nonlocal start_s, start_cpu_s
             yield_s, yield_cpu_s = get_time_s(), get_thread_time_s()
@@ -64,10 +69,6 @@ class SpeedProbe:
             start_cpu_s += get_thread_time_s() - yield_cpu_s
             start_s += get_time_s() - yield_s
 
-        layout_count = len(self._layouts)
-        index = len(self._cpu_durations_s) % layout_count
-        activations = self._create_activations(index)
-        start_s, start_cpu_s = get_time_s(), get_thread_time_s()
         self._layer.forward(activations, self._layouts[index], self._cache, yield_without_timing)
         self._cpu_durations_s.append(get_thread_time_s() - start_cpu_s)
         self._elapsed_durations_s.append(get_time_s() - start_s)
