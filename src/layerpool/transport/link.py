@@ -42,6 +42,7 @@ CPU_LIMITED_COPY_BYTES_PER_S = 30e6
 """Takes about 0.07 cores. At the link's rate, a copy leaves a throttled node no time to compute."""
 
 PREEMPTION_DURATION_S = 0.2  # after a chunk of a copy, copies of lower classes wait this long
+LATE_PREFETCH_DELAY_S = 5.0
 GRANT_TIMEOUT_S = 0.25
 MAX_DEBT_S = 0.1
 MAX_RATE_CORRECTION = 2.0
@@ -122,7 +123,7 @@ class LinkScheduler:
             elif other > traffic_class:
                 self._clocks_s[other] = max(clock_s, min(clock_s + duration_s, now_s + MAX_DEBT_S))
                 if is_copy:
-                    self._preempted_until_s[other] = now_s + min_duration_s + PREEMPTION_DURATION_S
+                    self.preempt_class(other, min_duration_s + PREEMPTION_DURATION_S)
 
     def delay_copies(self, duration_s: float) -> None:
         """Let the link's queue drain, for a higher class that waits in it."""
@@ -130,6 +131,10 @@ class LinkScheduler:
             if traffic_class >= TrafficClass.URGENT:
                 clock_s = max(self._clocks_s[traffic_class], get_time_s() + duration_s)
                 self._clocks_s[traffic_class] = clock_s
+
+    def preempt_class(self, traffic_class: TrafficClass, duration_s: float) -> None:
+        end_s = get_time_s() + duration_s
+        self._preempted_until_s[traffic_class] = max(self._preempted_until_s[traffic_class], end_s)
 
     def is_preempted(self, traffic_class: TrafficClass) -> bool:
         return get_time_s() < self._preempted_until_s.get(traffic_class, -math.inf)
@@ -258,6 +263,12 @@ class Link:
         for scheduler in (self.ingress, self.egress):
             scheduler.shares = shares | QUEUEING_RATE_SHARES if allows_queueing else shares
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
+
+    def record_late_frame(self) -> None:
+        """Some link on a path is full, possibly an uplink that the pool does not know."""
+        self.needs_check.set()
+        for scheduler in (self.ingress, self.egress):
+            scheduler.preempt_class(TrafficClass.PREFETCH, LATE_PREFETCH_DELAY_S)
 
     def set_measurements(self, capacity_bytes_per_s: float, carried_bytes_per_s: float) -> None:
         """A probe measures one flow. If several carry more, chunks grow until the link is full."""

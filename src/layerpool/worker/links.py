@@ -73,7 +73,7 @@ class ActivationLink:
                         self.send_microbatch(*self._pending.popleft())
                     while True:
                         await connection.receive_expected(LateActivations)
-                        endpoint.link.needs_check.set()
+                        endpoint.link.record_late_frame()
             except CONNECTION_ERRORS as error:
                 logger.debug("activation connection to %s ended: %r", self.address, error)
             self.sent_count = 0
@@ -100,6 +100,6 @@ class ActivationReceiver:
         self._delayed_count = self._delayed_count + 1 if delay_s > STANDING_DELAY_S else 0
         if delay_s > LATE_DELAY_S or self._delayed_count >= STANDING_MICROBATCH_COUNT:
             self._delayed_count = 0
-            self._link.needs_check.set()
+            self._link.record_late_frame()
             self._connection.send(LateActivations())
         return microbatch, payload

@@ -385,7 +385,7 @@ class CacheFollower:
         request_s, serial, interrupted_layers = source.requests.popleft()
         was_late, source.is_late = source.is_late, get_time_s() - request_s > LATE_ANSWER_S
         if source.is_late:
-            self._endpoint.link.needs_check.set()
+            self._endpoint.link.record_late_frame()
             self._endpoint.link.ingress.delay_copies(LATE_COPY_DELAY_S)
             if was_late:  # one late answer may be a brief freeze
                 self._suspend_layers(source)

@@ -160,7 +160,7 @@ class CachePublisher:
             await self._validate_follower(subscription.connection, request.stamp)
             subscription.request = request
             if request.is_late:
-                self._link.needs_check.set()
+                self._link.record_late_frame()
                 self._link.egress.delay_copies(LATE_COPY_DELAY_S)
             self._update_catch_up(subscription)
             sequence_ids, lengths = encode_lengths(caches, request.layers)

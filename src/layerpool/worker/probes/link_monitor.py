@@ -31,7 +31,8 @@ TRAFFIC_SAMPLE_COUNT = 3  # their mean counts, since a large frame is counted at
 
 CHECK_TIMEOUT_S = 0.4
 CHECK_ROUND_TRIP_COUNT = 10  # add to that timeout: handshakes, and the growth of TCP's window
-CHECK_PEER_DELAY_S = 0.08  # until the next peer is asked too
+CHECK_PEER_COUNT = 5  # so that one is likely to be on the same switch
+CHECK_PEER_DELAY_S = 0.06  # until the next peer is asked too
 CHECK_INTERVAL_S = 1.0  # at least
 MAX_CHECK_DURATION_RATIO = 3.0  # to the duration of the best sample's download
 CLOCK_TICK_S = 0.005
@@ -106,7 +107,7 @@ class LinkMonitor:
         previous = max(self._samples) if len(self._samples) == SAMPLE_COUNT else None
         min_rate = SLOWDOWN_RATIO * self._probed_rate or math.inf
         results: list[tuple[LinkSample, Address]] = []
-        for address in self._select_peers(peers, fast_peer_index=1):
+        for address in self._select_peers(peers, PEER_COUNT, fast_index=1):
             with contextlib.suppress(*CONNECTION_ERRORS):
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
                     sample = await measure_link(self._endpoint, address, previous)
@@ -144,13 +145,17 @@ class LinkMonitor:
                         await request_download(connection, best.size_bytes)
                         durations_s.append(clock.get_time_s() - start_s)
                         if durations_s[-1] <= max_duration_s:
+                            self._fast_peer = address
                             is_confirmed.set()
                             return
             await is_confirmed.wait()
 
         await run_concurrently(
             clock.run_until(timeout_s),
-            *(repeat_download(*p) for p in enumerate(self._select_peers(peers, fast_peer_index=0))),
+            *(
+                repeat_download(*p)
+                for p in enumerate(self._select_peers(peers, CHECK_PEER_COUNT, fast_index=0))
+            ),
             return_when=asyncio.FIRST_COMPLETED,
         )
         carried_rate = self._compute_carried_rate(start)
@@ -167,13 +172,13 @@ class LinkMonitor:
         self._has_fallen.set()
         self._publish_rates()
 
-    def _select_peers(self, peers: list[Address], fast_peer_index: int) -> list[Address]:
+    def _select_peers(self, peers: list[Address], count: int, fast_index: int) -> list[Address]:
         """Return random peers. One is known to have been fast, since all others may be slow."""
-        selection = get_random().sample(peers, min(len(peers), PEER_COUNT))
-        if self._fast_peer in peers and self._fast_peer not in selection[: fast_peer_index + 1]:
+        selection = get_random().sample(peers, min(len(peers), count))
+        if self._fast_peer in peers and self._fast_peer not in selection[: fast_index + 1]:
             selection = [address for address in selection if address != self._fast_peer]
-            selection.insert(fast_peer_index, self._fast_peer)
-        return selection[:PEER_COUNT]
+            selection.insert(fast_index, self._fast_peer)
+        return selection[:count]
 
     def _read_counters(self) -> tuple[float, int, int]:
         return get_time_s(), self._link.received_bytes, self._endpoint.count_delivered_bytes()
