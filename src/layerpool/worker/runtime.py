@@ -121,9 +121,7 @@ class WorkerRuntime:
         tasks.start_task(self._maintain_memory())
         tasks.start_task(self._link_monitor.check_forever(self._get_peers))
         tasks.start_task(
-            self._link_monitor.probe_forever(
-                self._get_peers, lambda: not cache.running_sequence_count
-            )
+            self._link_monitor.probe_forever(self._get_peers, self._prefers_rare_probes)
         )
 
     @property
@@ -328,6 +326,10 @@ class WorkerRuntime:
         assignment = self.node.assignment
         is_degraded = assignment is not None and self.node.name in assignment.degraded_nodes
         return is_degraded and any(job.microbatch.route is Route.DECODE for job in self.node.jobs)
+
+    def _prefers_rare_probes(self) -> bool:
+        """Under a CPU quota, a probe takes the time of decode steps, and may measure the quota."""
+        return not self.node.cache.running_sequence_count or self._populator.is_throttled
 
     def _get_peers(self) -> list[Address]:
         """Return the peers for link probes. A throttled one would lower the result."""

@@ -20,7 +20,7 @@ from layerpool.transport.tasks import run_concurrently, wait_for_event
 from layerpool.worker.probes.link import REPEAT_COUNT, LinkSample, measure_link, request_download
 
 PROBE_INTERVAL_S = 6.0
-IDLE_PROBE_INTERVAL_S = 60.0
+RARE_PROBE_INTERVAL_S = 60.0
 UNCERTAIN_PROBE_INTERVAL_S = 1.0  # while it has fewer than SAMPLE_COUNT samples
 PROBE_TIMEOUT_S = 3.0
 SAMPLE_COUNT = 3
@@ -82,7 +82,7 @@ class LinkMonitor:
             self._publish_rates()
 
     async def probe_forever(
-        self, get_peers: Callable[[], list[Address]], is_idle: Callable[[], bool]
+        self, get_peers: Callable[[], list[Address]], prefers_rare_probes: Callable[[], bool]
     ) -> None:
         last_probe_s = -math.inf
         while True:
@@ -90,8 +90,8 @@ class LinkMonitor:
             interval_s = UNCERTAIN_PROBE_INTERVAL_S if is_uncertain else PROBE_INTERVAL_S
             if await wait_for_event(self._has_fallen, interval_s * get_random().uniform(0.5, 1.5)):
                 continue
-            is_due = get_time_s() - last_probe_s > IDLE_PROBE_INTERVAL_S
-            if is_due or not is_idle() or len(self._samples) < SAMPLE_COUNT:
+            is_due = get_time_s() - last_probe_s > RARE_PROBE_INTERVAL_S
+            if is_due or not prefers_rare_probes() or len(self._samples) < SAMPLE_COUNT:
                 last_probe_s = get_time_s()
                 await self.probe_peers(get_peers())
 
