@@ -55,9 +55,10 @@ def start_pool(model_path, worker_texts):
         own_cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, own_cores.union(*core_sets))  # so that the workers start sooner
         with pool:
-            pin_process(os.getpid(), own_cores)
-            for worker, cores in zip(workers, core_sets, strict=True):
-                pin_process(pool.get_pid(worker.name), cores)
+            os.sched_setaffinity(0, own_cores)
+            worker_cores = dict(zip((worker.name for worker in workers), core_sets, strict=True))
+            for host in pool.spec.host_names:
+                pin_process(pool.get_pid(host), worker_cores.get(host, own_cores))
             pool.wait_until(lambda: is_settled(pool.get_status()), "the standbys")
             pool.wait_until_ready()
             yield pool

@@ -131,7 +131,7 @@ def test_invalid_manifests_stop_no_worker(start_pool, checkpoint):
 
 def test_worker_without_free_memory_is_not_probed(checkpoint):
     request = ModelProbeRequest(7, inspect_source(checkpoint, None).manifest)
-    result = run_model_probe(request, 1, 1.0, 10**7, lambda: None)
+    result = run_model_probe(request, 1, 10**7, lambda: None)
     assert (result.probe_id, result.costs) == (7, None)
     assert result.error.endswith("and 10 MB are free")
 

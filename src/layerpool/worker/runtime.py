@@ -217,8 +217,7 @@ class WorkerRuntime:
 
         def run_probe(yield_thread: YieldCallback) -> None:
             free_bytes = self._memory.limit_bytes - self._host.get_resident_bytes()
-            cpu_fraction = self.executor.cpu_fraction
-            result = run_model_probe(request, thread_count, cpu_fraction, free_bytes, yield_thread)
+            result = run_model_probe(request, thread_count, free_bytes, yield_thread)
             loop.call_soon_threadsafe(send, result)
 
         self.executor.start_background_task(run_probe)

@@ -46,7 +46,6 @@ logger = logging.getLogger(__name__)
 def run_model_probe(
     request: ModelProbeRequest,
     thread_count: int,
-    cpu_fraction: float,
     free_bytes: int,
     yield_thread: YieldCallback,
 ) -> ModelProbeResult:
@@ -58,7 +57,7 @@ def run_model_probe(
                 f"limit, and {max(free_bytes, 0) / 1e6:.0f} MB are free"
             )
         probe = _ModelProbe(request.manifest, thread_count, yield_thread)
-        return ModelProbeResult(request.probe_id, probe.measure_costs(cpu_fraction))
+        return ModelProbeResult(request.probe_id, probe.measure_costs())
     except Exception as error:
         logger.warning("cannot probe model %r: %s", request.manifest.name, error)
         return ModelProbeResult(request.probe_id, None, str(error) or type(error).__name__)
@@ -93,8 +92,9 @@ class _ModelProbe:
             part[:] = 0  # untouched pages would all map to one physical page
             yield_thread()
 
-    def measure_costs(self, cpu_fraction: float) -> ModelCosts:
-        start_s = get_time_s()
+    def measure_costs(self) -> ModelCosts:
+        """The thread has work throughout, so its share of a core is one that it can sustain."""
+        start_s, start_cpu_s = get_time_s(), get_thread_time_s()
         self._time_layers("warm-up", 1)
         for round_count in itertools.count(1):
             self._run_round(is_first=round_count == 1)
@@ -102,7 +102,8 @@ class _ModelProbe:
             is_done = round_count >= MIN_ROUND_COUNT and elapsed_s - self._yielded_s > MIN_COMPUTE_S
             if is_done or elapsed_s > MAX_ELAPSED_S:
                 break
-        return self._summarize_samples(cpu_fraction)
+        sustained_ratio = (get_thread_time_s() - start_cpu_s) / elapsed_s
+        return self._summarize_samples(min(max(sustained_ratio, 0.01), 1.0))
 
     def _run_round(self, is_first: bool) -> None:
         previous_s = 0.0
@@ -176,17 +177,11 @@ class _ModelProbe:
         self._samples[key].append((end_cpu_s - start_cpu_s, end_s - start_s))
         return end_s - start_s
 
-    def _summarize_samples(self, cpu_fraction: float) -> ModelCosts:
-        """Medians of the CPU time exclude stalls, which are then spread evenly over all shapes."""
-        durations_s = {
-            key: select_durations(*map(list, zip(*samples, strict=True)))
-            for key, samples in self._samples.items()
-        }
-        elapsed_s = sum(sample[1] for samples in self._samples.values() for sample in samples)
-        scale = elapsed_s / sum(map(sum, durations_s.values())) / cpu_fraction
-
+    def _summarize_samples(self, sustained_ratio: float) -> ModelCosts:
         def get_median_s(key: Hashable) -> float:
-            return statistics.median(durations_s.get(key, [0.0])) * scale
+            samples = self._samples.get(key) or [(0.0, 0.0)]
+            durations_s = select_durations(*map(list, zip(*samples, strict=True)))
+            return statistics.median(durations_s) / sustained_ratio
 
         def get_context_s(name: str) -> float:
             added_s = get_median_s((name, self._max_position)) - get_median_s((name, 0))
