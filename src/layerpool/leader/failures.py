@@ -17,6 +17,8 @@ FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
 PROMPT_SETTLE_TIMEOUT_S = 20.0
 """Shorter, since a revocation of the prompt route alone may let the cutover settle."""
+RETURN_DURATION_S = 2.0
+"""In which the desktops of one switch reconnect, and pull what resumed streams have added."""
 
 
 class Failure(NamedTuple):
@@ -70,16 +72,24 @@ class FailureDetector:
             return Failure("a cutover did not settle")
         if age_s > PROMPT_SETTLE_TIMEOUT_S and epochs.live_plans[0].prompt_stages:
             return Failure("a cutover did not settle", Route.PROMPT)
-        return self._find_stall(now_s, healthy) or self._find_returned_cache(healthy)
+        return self._find_stall(now_s, healthy) or self._find_returned_cache(now_s, healthy)
 
-    def _find_returned_cache(self, healthy: dict[str, Member]) -> Failure | None:
+    def awaits_returns(self, now_s: float) -> bool:
+        """Whether members are returning during a replay. A cutover would delay its end."""
+        members = self._term.members.connected.values()
+        is_returning = any(now_s - member.returned_s < RETURN_DURATION_S for member in members)
+        return is_returning and self._term.scheduler.demand.replay_token_count > 0
+
+    def _find_returned_cache(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
         """Each return of a member can end a replay once, so that no miscount repeats a fence."""
         members = [member for member in healthy.values() if member.has_valid_cache]
         self._counted_members.intersection_update(members)
         if not self._term.scheduler.demand.replay_token_count:
             self._counted_members.update(members)
         returned = [member for member in members if member not in self._counted_members]
-        if not (returned and SurvivingCache(self._term.scheduler, members).shortens_replay):
+        if not returned or self.awaits_returns(now_s):
+            return None
+        if not SurvivingCache(self._term.scheduler, members).shortens_replay:
             return None
         self._counted_members.update(members)
         return Failure(f"{returned[0].name} has returned with its cache")

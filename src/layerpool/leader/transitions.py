@@ -24,8 +24,6 @@ COLD_FAILOVER_DELAY_S = 3.0
 """An owner gets this long to return before a failover that needs minutes of replay."""
 SUSPECT_OWNER_DELAY_RATIO = 0.5
 """A suspect owner gets this share of the time that a replay of the lost entries would take."""
-RETURN_SPREAD_S = 3.0
-"""Within which the desktops behind one switch reconnect."""
 BARRIER_MICROBATCH_OFFSET = 10_000
 
 
@@ -199,12 +197,6 @@ class PlanTransitions:
                 term.capacity.update_capacity(now_s, healthy, is_pinned=False)
         return True
 
-    def _may_end_replay(self, now_s: float) -> bool:
-        """Whether members are returning. A cutover to them would delay the use of their cache."""
-        members = self._term.members.connected.values()
-        is_returning = any(now_s - member.returned_s < RETURN_SPREAD_S for member in members)
-        return is_returning and self._term.scheduler.demand.replay_token_count > 0
-
     def _awaits_suspect_owner(self, now_s: float) -> bool:
         term = self._term
         replay_s = term.views.count_lost_entries() / (
@@ -231,7 +223,9 @@ class PlanTransitions:
             if not term.scheduler.progress.has_progressed:
                 return
         else:
-            if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT or self._may_end_replay(now_s):
+            if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT or self._failures.awaits_returns(
+                now_s
+            ):
                 return
             barrier_id = term.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET
             first_id = barrier_id if self._cutover_mode == "barrier" else 0

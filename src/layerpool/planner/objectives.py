@@ -7,10 +7,12 @@ import numpy as np
 from layerpool.planner.cost_model import FloatArray
 from layerpool.planner.holdings import claim_plan
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer, Reservation
+from layerpool.planner.shifts import is_shift
 from layerpool.planner.target import Mode, Target
 
 OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
 OVERDUE_MEMORY_PRICE = 10.0  # of a layer's worth of memory that such a layer waits for
+SHIFT_STEP_PRICE = 0.3  # the same for a shift; a step may lose that much until the next one
 RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse than a late drain
 EXCHANGE_OVERDUE_PRICE = VIOLATION_PRICE / 2  # instead if the pipeline has stopped for the drain
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
@@ -28,6 +30,8 @@ def create_step_scorer(target: Target) -> PlanScorer:
         price = parameters.leaving_price if target.is_stalled else parameters.relocation_price
         if target.is_move_overdue():
             price, has_cache = OVERDUE_MEMORY_PRICE, claim.has_cache
+        elif is_shift(snapshot, target.plan):
+            price, has_cache = SHIFT_STEP_PRICE, claim.has_cache
         sizes = snapshot.get_replica_bytes(claim.has_weights, has_cache)
         reservations.append(Reservation(sizes, max(price, target.predict_gain() / 10)))
     # A leaving node's layers do not go to their standbys while better owners may become ready.

@@ -35,6 +35,7 @@ class PlannerParameters:
     failover_layer_count: float = 3.0  # whose weights each node should have free memory for
     relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
     copy_relocation_price: float = 0.01  # the same if second copies use that memory
+    shift_price: float = 0.002  # of a layer that fits only once its node's other layers have moved
     leaving_price: float = 0.05  # of a layer on a leaving node
     shortage_price: float = 2.0  # of the cache's share that memory has no room for
 

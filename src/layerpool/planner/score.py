@@ -9,6 +9,7 @@ import numpy as np
 
 from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray, NodeSums, Prediction
 from layerpool.planner.interface import Routes
+from layerpool.planner.shifts import find_shifted_nodes
 from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
@@ -206,6 +207,10 @@ class PlanScorer:
             added_bytes = sum_table(sizes)
             left_bytes = unreserved_bytes[:, None] - added_bytes
             excess_counts = np.ceil(np.clip(-left_bytes, 0, added_bytes) / self._layer_bytes)
+            if index == 0 and self._horizon_s and not snapshot.view.needs_recovery:
+                is_shifted = find_shifted_nodes(snapshot, plans, left_bytes)
+                prices += parameters.shift_price * (excess_counts * is_shifted).sum(axis=0)
+                excess_counts *= ~is_shifted
             prices += price * excess_counts.sum(axis=0)
             if index == 0 and self._horizon_s:
                 # Until the cutover, the two owners of a moved layer are each other's second copy.
