@@ -1,7 +1,5 @@
 """A second copy that exceeds the cache reserve must not take the memory that requests need."""
 
-import pytest
-
 from tests.planner.pools import WEIGHT_BYTES, Pool, replace_demand
 from tests.planner.test_growing_streams import ENTRY_BYTES, count_capacity
 
@@ -30,9 +28,6 @@ def test_second_copies_leave_room_for_the_minimum_context():
         assert sum(layer in node.cached for node in pool.nodes.values()) >= 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-replaced-copy-lowers-capacity.md"
-)
 def test_copy_with_a_warm_replacement_leaves_room_for_a_waiting_request():
     pool = lower_standby_memory(token_count=4500, waiting_token_count=4000)
     assert count_capacity(pool) >= pool.token_count + 4000

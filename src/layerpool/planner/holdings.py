@@ -99,9 +99,10 @@ def claim_replicas(
             existing &= is_standby_node | second.any(axis=0)
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
         yield surviving[0]
-        yield Claim(empty_mask, existing, is_urgent=True, ranks=copy_ranks)
+        yield Claim(empty_mask, existing, True, ranks=copy_ranks - 2 * layer_count * second)
         # When the cache reserve grows, a copy stays until its replacement is warm.
         is_replaced = second.any(axis=0) & bool(snapshot.view.demand.running_count)
+        is_replaced &= ~(second & snapshot.is_cached & ~existing).any(axis=0)
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
         yield from (target, surviving[1])
         is_other_domain = snapshot.is_other_domain
