@@ -31,6 +31,9 @@ class ScriptedPipeline:
                 "is_stopped": False,
                 "memory_fault_count": 0,
                 "sleep_s": 0.0,
+                "transfers": [],
+                "sent_microbatch_counts": {},
+                "received_microbatch_counts": {},
             }
             for name in names
         }
@@ -48,8 +51,7 @@ class ScriptedPipeline:
             self.table.connected[name].is_following = True
 
     def _create_report(self, name):
-        counts = {"sent_microbatch_counts": {}, "received_microbatch_counts": {}}
-        return SimpleNamespace(sent_s=self.now_s, **counts, **self.fields[name])
+        return SimpleNamespace(sent_s=self.now_s, **self.fields[name])
 
     def run_for(self, duration_s):
         """Return the nodes that were unhealthy at any tick."""
