@@ -42,6 +42,7 @@ class Node:
     speed: float
     memory_bytes: int
     failure_domain: str = ""
+    switch: str = ""
     link_bytes_per_s: float = 117e6
     disk_bytes_per_s: float = 500e6
     is_leaving: bool = False
@@ -195,6 +196,7 @@ class Pool:
             self.round_trip_s,
             node.failure_domain,
             is_drained=node.is_leaving,
+            switch=node.switch,
         )
 
     def _apply_decision(self, decision):

@@ -1,7 +1,5 @@
 """The planner makes room for the cache of running streams before they need it."""
 
-import pytest
-
 from layerpool.planner.memory import count_pipeline_capacity
 from tests.planner.pools import WEIGHT_BYTES, Pool, replace_demand
 
@@ -82,9 +80,6 @@ def predict_rate_after_slowdown(initial_stream_tokens):
     return pool.run(120, 100).predict_rate()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cache-reserve-blocks-recovery.md"
-)
 def test_reserve_of_an_earlier_cache_peak_does_not_block_the_recovery_from_a_slowdown():
     """Both pools have the same load in the 90 s before the slowdown, and after it."""
     assert predict_rate_after_slowdown(1230) >= 0.8 * predict_rate_after_slowdown(1150)

@@ -104,9 +104,6 @@ def test_noise_moves_no_layer():
         assert get_pipeline(run).epoch == epoch
 
 
-@pytest.mark.xfail(
-    strict=True, raises=CutoverLimitError, reason="journal/bug-steal-bursts-move-layers.md"
-)
 def test_bursts_of_steal_time_do_not_move_layers_back_and_forth():
     """Every node loses a quarter of its time, in stalls of 0.3 s on average. None is throttled."""
     hardware = dataclasses.replace(SEPARATE_MACHINES, steal_ratio=1 / 3, steal_duration_s=0.3)

@@ -28,6 +28,7 @@ IntArray = NDArray[np.int64]
 
 MIN_ROUTE_SHARES = (0.3, 0.15)  # of the time of a node that has stages on both routes
 MAX_SHARED_CYCLE_S = 1.5  # above which decodes take more of that time, and prompts wait instead
+MIN_PROMPT_LATENCY_SHARE = 0.5  # the scheduler uses fewer microbatches while prompts wait
 
 
 class Prediction(NamedTuple):
@@ -39,6 +40,7 @@ class Prediction(NamedTuple):
     link_s: FloatArray  # `[outgoing or incoming, node, plan]`: without what standbys receive
     hop_overhead_s: FloatArray  # the decode route's latency in hops and behind prompt chunks
     uplink_s: FloatArray  # `[outgoing or incoming, switch, plan]`: with standbys on one switch
+    compute_s: FloatArray  # the cycle if no link were a bottleneck
 
 
 class NodeSums:
@@ -179,6 +181,7 @@ class CostModel:
         overhead_s = ((self.hop_overhead_s + blocking_s) * stage_counts[0]).sum(axis=0)
         fixed_s = step_s.sum(axis=0) + overhead_s + self.stalls_s @ stage_counts[0]
         cycles_s = (busy_s + fixed_s + np.sqrt((busy_s - fixed_s) ** 2 + 4 * step_s * serial_s)) / 2
+        compute_s = cycles_s.max(axis=0)
         cycles_s = np.maximum(cycles_s, link_s.max(axis=0) / parameters.link_share)
         cycles_s = np.maximum(cycles_s, step_s + busy_s)  # m is at least 1
         uplink_s = self._predict_uplink_s(plans, token_shares * [[decode_count], [prompt_count]])
@@ -192,21 +195,29 @@ class CostModel:
         smooth_norms = np.maximum(powers.sum(axis=0), 1.0) ** (1 / 8)
         norms = np.maximum((powers * powers).sum(axis=0), 1.0) ** (1 / 16)
         contentions = 1 + parameters.contention_ratio * (norms - 1)
-        collision_ratios = self._predict_collision_ratios(work[0], stage_counts[0])
+        # Prompts fill the idle time that collisions cause.
+        decode_shares = 1 - prompt_s / np.maximum(busy_s + step_s * len(self.nodes), 1e-12)
+        collision_ratios = self._predict_collision_ratios(work[0], stage_counts[0], decode_shares)
         totals_s = longest_s * contentions * (1 + collision_ratios)
         totals_s += prompt_s.max(axis=0) * min(parameters.queued_prompt_count / stream_count, 1.0)
+        # A prompt's last chunk passes each stage in the time that the decodes leave there.
+        microbatch_counts = np.maximum(serial_s / (longest_s - fixed_s), 1)
+        decode_s = microbatch_counts * step_s + busy_s - prompt_s
+        shares = np.maximum(1 - decode_s / longest_s, MIN_PROMPT_LATENCY_SHARE)
+        token_s = (work[1] * self.prompt_token_s / shares + hop_s[1]).sum(axis=0)
+        totals_s += parameters.first_token_weight * parameters.prompt_chunk_tokens * token_s
         prices = (parameters.decode_stage_price, parameters.prompt_stage_price * has_prompt_route)
         totals_s *= 1 + np.dot(prices, stage_counts.sum(axis=1))
         totals_s += parameters.uplink_price * (uplink_s.max(axis=0) ** 2).sum(axis=0) / longest_s
 
-        microbatch_counts = np.maximum(serial_s / (longest_s - fixed_s), 1)
         return Prediction(
             totals_s,
             totals_s * smooth_norms / contentions,
-            np.array([microbatch_counts * step_s + busy_s - prompt_s, prompt_s]),
+            np.array([decode_s, prompt_s]),
             link_s,
             overhead_s,
             uplink_s,
+            compute_s,
         )
 
     def _predict_uplink_s(self, plans: IntArray, token_counts: FloatArray) -> FloatArray:
@@ -219,12 +230,16 @@ class CostModel:
         hop_s = topology.sum_uplink_s(plans[..., :-1], plans[..., 1:], hop_bytes)
         return hop_s + topology.sum_uplink_s(plans[:, 1], plans[:, 0], entry_bytes)
 
-    def _predict_collision_ratios(self, work: FloatArray, stage_counts: FloatArray) -> FloatArray:
+    def _predict_collision_ratios(
+        self, work: FloatArray, stage_counts: FloatArray, decode_shares: FloatArray | float = 1.0
+    ) -> FloatArray:
         """Microbatches at different stages of one node delay each other, although it has idle time.
 
         The first axis of both arrays is the node.
         """
-        collisions: FloatArray = (work**2 * (1 - 1 / np.maximum(stage_counts, 1))).sum(axis=0)
+        collisions: FloatArray = (
+            (work * decode_shares) ** 2 * (1 - 1 / np.maximum(stage_counts, 1))
+        ).sum(axis=0)
         collisions /= work.max(axis=0) * work.sum(axis=0)
         return self.parameters.collision_ratio * collisions
 

@@ -33,6 +33,8 @@ def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
     running_score = scorer.score_routes(running)
     # A cutover that has not settled still holds the memory of the layers that it moved.
     min_gain = snapshot.model.parameters.overlap_gain if snapshot.view.pinned_holdings else 0.0
+    if not target.is_running:
+        step_gain = min(step_gain, snapshot.model.parameters.step_gain)
     for routes, margin in ((target.routes, min_gain), (step, max(min_gain, step_gain))):
         is_candidate = routes != running and can_cut_over(routes)
         if is_candidate and scorer.score_routes(routes) > running_score + margin:

@@ -11,7 +11,7 @@ from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.interface import Holdings
 from layerpool.planner.memory import count_cache_capacity, get_holding_bytes
 from layerpool.planner.replicas import Standbys, create_standby_masks, find_standby_nodes
-from layerpool.planner.snapshot import Snapshot
+from layerpool.planner.snapshot import READ_RATIO, Snapshot
 from layerpool.protocol.plans import Holding
 
 LOST_RANGE_DISTANCE = 4  # between layers that are expected to lose their caches together
@@ -38,19 +38,34 @@ def claim_plan(snapshot: Snapshot, plan: IntArray, is_urgent: bool, is_required:
 
 
 def rank_moves(snapshot: Snapshot, target: IntArray) -> FloatArray:
-    """Rank the transfers for `target`: those that relieve a busy or leaving node soonest."""
+    """Rank the transfers for `target` by the relief of busy and leaving nodes per byte.
+
+    A started transfer has fewer bytes left, so it keeps its lead. A layer between two that stay
+    with their owner would add two stages, so the ends of stages go first.
+    """
     ranks = np.zeros(snapshot.is_loaded.shape)
-    if prediction := snapshot.prediction:
-        missing_bytes = snapshot.missing_weight_bytes + snapshot.missing_cache_bytes
-        missing_ratios = missing_bytes / (snapshot.weight_bytes + snapshot.cache_bytes)
-        layer_counts = snapshot.get_owner_masks(snapshot.plan).sum(axis=2)
-        layer_s = prediction.busy_s / np.maximum(layer_counts, 1)
-        busy_s = prediction.busy_s.sum(axis=0) + prediction.cycle_s / 2 * ~snapshot.is_usable
-        for route, layer in np.argwhere((target != snapshot.plan) & (target >= 0)):
-            source, node = snapshot.plan[route, layer], target[route, layer]
-            rank = -busy_s[source] / (1 + missing_ratios[node, layer])
-            ranks[node, layer] = min(ranks[node, layer], rank)
-            busy_s[source] -= layer_s[route, source]
+    if not (prediction := snapshot.prediction):
+        return ranks
+    plan = snapshot.plan.copy()
+    routes, layers = np.nonzero((target != plan) & (target >= 0))
+    sources, nodes = plan[routes, layers], target[routes, layers]
+    sizes = (snapshot.missing_weight_bytes + READ_RATIO * snapshot.weight_bytes)[nodes, layers]
+    sizes *= ~snapshot.is_loaded[nodes, layers]
+    sizes += snapshot.missing_cache_bytes[nodes, layers] * (routes == 0) + 1
+    layer_counts = snapshot.get_owner_masks(plan).sum(axis=2)
+    shares = prediction.busy_s / prediction.cycle_s
+    layer_shares = (shares / np.maximum(layer_counts, 1))[routes, sources]
+    loads = np.maximum(shares.sum(axis=0), prediction.link_s.max(axis=0) / prediction.cycle_s)
+    loads += ~snapshot.is_usable + snapshot.is_impaired * (layer_counts[0] > 0) / 2
+    neighbours = np.clip([layers - 1, layers + 1], 0, plan.shape[1] - 1)
+    for rank in range(-len(layers), 0):
+        owners = plan[routes, neighbours]
+        stage_counts = (owners != nodes).sum(axis=0) - (owners != sources).sum(axis=0)
+        gains = np.maximum(loads[sources], 0) ** 4 * layer_shares / sizes / (3 + stage_counts)
+        move = np.where(plan[routes, layers] == nodes, -1, gains).argmax()
+        plan[routes[move], layers[move]] = nodes[move]
+        loads[sources[move]] -= layer_shares[move]
+        ranks[nodes[move], layers[move]] = min(ranks[nodes[move], layers[move]], rank)
     return ranks
 
 
@@ -97,6 +112,10 @@ def claim_replicas(
         existing = snapshot.select_second_copies(preference) & may_keep_copies[:, None]
         if not is_moving:  # any other node's copy stays only if another one will replace it
             existing &= is_standby_node | second.any(axis=0)
+        # A layer for which no copy is planned leaves its memory to a later layer's first copy.
+        layers = np.arange(second.shape[1])
+        end_layers = ((second > existing.any(axis=0)) * layers).max(axis=1, keepdims=True)
+        existing &= second.any(axis=0) | (layers >= end_layers)
         yield replace(target, has_weights=is_evicting, has_cache=is_evicting & target.has_cache)
         yield surviving[0]
         yield Claim(empty_mask, existing, True, ranks=copy_ranks - 2 * layer_count * second)
@@ -106,7 +125,8 @@ def claim_replicas(
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
         yield from (target, surviving[1])
         is_other_domain = snapshot.is_other_domain
-        is_protected = (existing & is_other_domain & is_standby_node).any(axis=0)
+        is_fit = is_standby_node & ~snapshot.is_impaired[:, None]  # to take a layer over
+        is_protected = (existing & is_other_domain & is_fit).any(axis=0)
         yield Claim(empty_mask, target.has_cache & is_other_domain & ~is_protected, is_urgent=True)
         is_protected |= (target.has_cache & is_other_domain).any(axis=0)
         yield Claim(empty_mask, second & ~is_protected, is_repair_urgent, ranks=copy_ranks)
@@ -119,7 +139,7 @@ def claim_replicas(
             yield Claim(mask & is_due, empty_mask, ranks=ranks)
         if is_moving:
             yield Claim(empty_mask, snapshot.is_cached & is_standby_node)
-            yield Claim(empty_mask, is_partial & is_standby_node & ~existing.any(axis=0))
+            yield Claim(empty_mask, is_partial & is_standby_node & ~(existing | second).any(axis=0))
     if snapshot.standby_mode != "off":
         if not (snapshot.view.demand.running_count or snapshot.view.needs_recovery):
             yield _claim_distant_weights(snapshot, np.any([target.has_cache, *masks], axis=0))

@@ -143,6 +143,10 @@ class CacheReserve:
         self._desired_counts = WindowMaximum(parameters.load_window_s)
         self._reserved_count = 0.0
 
+    def reset_hysteresis(self) -> None:
+        """An event changes the holdings anyway, and its moves may need the memory."""
+        self._reserved_count = 0.0
+
     def record_view(self, now_s: float, view: PipelineView, predicted_count: int) -> None:
         manifest, parameters = self._manifest, self._parameters
         desired_count = max(view.demand.desired_token_count, view.demand.used_token_count)

@@ -66,12 +66,9 @@ def create_target_scorer(target: Target) -> PlanScorer:
                 (is_decode | is_prompt, has_copy, parameters.relocation_price),
             )
         ]
-    if (
-        snapshot.model.is_replay
-        or target.mode is Mode.VACATING
-        or snapshot.lost_end_layer
-        or snapshot.has_throttled_owner
-    ):
+    if snapshot.model.is_replay or target.mode is Mode.VACATING or snapshot.lost_end_layer:
+        horizon_s = parameters.transition_horizon_s
+    elif snapshot.has_throttled_owner:
         horizon_s = parameters.slowdown_horizon_s
     if not view.stages or not (view.demand.running_count or view.needs_recovery):
         horizon_s = IDLE_HORIZON_S

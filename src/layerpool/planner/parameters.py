@@ -14,37 +14,44 @@ class PlannerParameters:
     hop_round_trip_ratio: float = 0.5  # and so many round trips, since jitter grows with them
     throttle_stall_s: float = 0.08  # for which a throttled stage waits for its next quota period
     throttle_margin: float = 1.1  # on a throttled node's time, since traffic uses its quota too
-    contention_ratio: float = 0.3  # weight of the nodes that are nearly as busy as the busiest
+    throttle_overhead: float = 0.05  # of a core; that traffic takes at least this much of a quota
+    contention_ratio: float = 0.5  # weight of the nodes that are nearly as busy as the busiest
     prompt_chunk_tokens: float = 150  # of a typical microbatch on the prompt route
     queued_prompt_count: float = 3  # streams that wait for a saturated prompt route
-    collision_ratio: float = 0.4  # weight of the waits between several decode stages of one node
+    first_token_weight: float = 0.003  # of a second before the first token, against the token gap
+    collision_ratio: float = 0.5  # weight of the waits between several decode stages of one node
     decode_stage_price: float = 0.0035  # since copies and jitter lengthen each hop
-    prompt_stage_price: float = 0.001  # since each stage costs CPU time, and delays first tokens
+    prompt_stage_price: float = 0.001  # since each stage costs CPU time
     link_share: float = 0.7  # of a link's measured rate that traffic can use
     uplink_price: float = 0.05  # of an uplink's squared load, since copies and failovers need it
 
     # The cost of reaching a plan.
-    horizon_s: float = 800.0  # for which a plan is expected to stay the best
-    slowdown_horizon_s: float = 100.0  # the same while an owner is throttled, or during a replay
+    horizon_s: float = 600.0  # for which a plan is expected to stay the best
+    slowdown_horizon_s: float = 40.0  # the same while a throttled node decodes
+    transition_horizon_s: float = 100.0  # the same while a node is vacated, or during a replay
     recovery_horizon_s: float = 3.0  # the same while all streams wait
-    copy_price_per_s: float = 4e-5  # of one second of one node's link
+    copy_price_per_s: float = 1e-4  # of one second of one node's link
     move_price: float = 1e-4  # of a new owner for one layer
+    impaired_move_price: float = 0.01  # the same for a decode owner with a throttle or a full port
+    started_move_credit: float = 0.003  # for a transfer in progress, which a target thus keeps
     lag_price_per_s: float = 0.1  # of a transfer that all streams wait for
-    exposure_price: float = 0.04  # of a layer whose second copy has no memory
-    max_exposure_count: float = 3.0  # of such layers; any crash then needs a replay anyway
+    exposure_price: float = 0.015  # of a layer whose second copy has no memory
+    max_exposure_count: float = 8.0  # of such layers; more are taken as a lack of memory
     failover_layer_count: float = 3.0  # whose weights each node should have free memory for
     relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
     copy_relocation_price: float = 0.01  # the same if second copies use that memory
     shift_price: float = 0.002  # of a layer that fits only once its node's other layers have moved
     leaving_price: float = 0.05  # of a layer on a leaving node
+    slow_port_price: float = 0.02  # of one behind a full port, where its copies soon fall behind
     shortage_price: float = 2.0  # of the cache's share that memory has no room for
 
     # Cutovers.
     min_gain: float = 0.008  # below which the plan stays
+    step_gain: float = 0.003  # the same for a step while a target is pending
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 150.0  # after a change of nodes or load, noise does not raise `min_gain`
     overlap_gain: float = 0.04  # above which a cutover does not wait for the last one to settle
-    urgent_gain: float = 0.08  # above which copies take most of each link
+    urgent_gain: float = 0.06  # above which copies take most of each link
     critical_gain: float = 0.4  # above which a target goes before second copies
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 70.0  # the same for a drained one
@@ -57,7 +64,7 @@ class PlannerParameters:
     replication_link_share: float = 0.5  # up to which a link carries third copies
     standby_hop_cost: float = 0.4  # of a further stage after the failover
     standby_latency_cost: float = 10.0  # of a layer's time there, per time of the whole route
-    standby_read_cost_per_s: float = 0.05  # of the failover's disk reads
+    standby_read_s: float = 9.0  # of a failover's disk reads on one node, for a cost of 1
     standby_copy_cost_per_s: float = 0.04  # of the transfers that create the standby
     standby_room_cost: float = 0.4  # of a layer whose weights would not fit in the failover
     standby_change_cost: float = 0.4  # of another node than the one that was selected before

@@ -37,9 +37,8 @@ from layerpool.protocol.status import DrainObstacle
 from layerpool.settings import StandbyMode
 
 EVALUATION_INTERVAL_S = 0.5
-MOVING_SEARCH_INTERVAL_S = 4.0
-MAX_SEARCH_INTERVAL_S = 30.0  # reached long after the last change
 MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under traffic
+MAX_OVERHEAD_RATIO = 0.4  # of a throttled node's CPU quota, for its traffic
 REPLAY_SKIP_FACTOR = 12.0  # by which the layers past the last lost one have fewer prompt tokens
 MIN_REPLAY_RATIO = 0.05  # of the cache; the usual plans return while the rest is replayed
 MAX_IDLE_COPY_S = 3.0  # after which the links of a vacating plan's copies are tested
@@ -84,7 +83,7 @@ class PipelinePlanner:
         self._drained_layers: Mapping[str, frozenset[int]] = {}
         self._replay_end_layer = 0  # while the running plan replays the layers below it
         self._view_key: object = None
-        self.evaluated_at_s = self._searched_at_s = self._moved_at_s = -math.inf
+        self.evaluated_at_s = -math.inf
 
         # What changed last. For `settling_s` afterwards, small gains are pursued.
         self._members: dict[str, _MemberState] = {}
@@ -212,6 +211,8 @@ class PipelinePlanner:
         self._load.record_view(now_s, view)
         self._network.record_view(now_s, view)
         predicted_count = self._load.predict_cache_token_count(len(view.nodes))
+        if self._estimator.event_count != self._event_count:
+            self._reserve.reset_hysteresis()
         self._reserve.record_view(now_s, view, predicted_count)
         members = {
             name: _MemberState(
@@ -332,9 +333,10 @@ class PipelinePlanner:
             )
             for node in filter(self.is_degraded, view.nodes)
         }
-        layer_s |= {
-            n: s * self._parameters.throttle_margin for n, s in self._slowest_layer_s.items()
-        }
+        for node, slowest_s in self._slowest_layer_s.items():
+            slowdown = self._estimator.nodes[node].slowdown
+            overhead_ratio = min(self._parameters.throttle_overhead * slowdown, MAX_OVERHEAD_RATIO)
+            layer_s[node] = slowest_s / (1 - overhead_ratio)
         token_count = self._reserve.token_count
         if view.needs_recovery and view.stages:  # the reserve can wait until tokens flow
             token_count = max(view.demand.used_token_count, manifest.min_context_tokens)
@@ -355,7 +357,8 @@ class PipelinePlanner:
             snapshot = replace(snapshot, model=self._create_model(layer_s, snapshot.lost_end_layer))
         has_event, self._snapshot = bool(event) or not self._snapshot, snapshot
         self._replanner.min_gain = self._get_min_gain(now_s, view)
-        self._schedule_search(now_s, self._target.record_snapshot(now_s, snapshot, has_event))
+        has_changed = self._target.record_snapshot(now_s, snapshot, has_event)
+        self._replanner.schedule_search(has_changed, self._event_at_s)
 
     def _update_capacity_floor(self, now_s: float, view: PipelineView) -> int:
         """A change of the members or of the throttled nodes ends the floor."""
@@ -382,20 +385,6 @@ class PipelinePlanner:
         memory_bytes = {name: view.nodes[name].memory_bytes for name in names}
         return bool(self.find_connected_owners(memory_bytes, cut_links))
 
-    def _schedule_search(self, now_s: float, has_changed: bool) -> None:
-        """The search is random, so it is repeated, most often right after a change."""
-        replanner, target = self._replanner, self._target
-        interval_s = 1 + (now_s - max(self._moved_at_s, self._event_at_s)) / 2
-        if target.is_move_overdue() or target.is_stalled or target.is_critical():
-            interval_s = 1.0
-        elif not target.is_running:  # only a search finds the parts that are ready
-            interval_s = min(interval_s, MOVING_SEARCH_INTERVAL_S)
-        is_due = now_s - self._searched_at_s > min(interval_s, MAX_SEARCH_INTERVAL_S)
-        if has_changed or (is_due and not replanner.is_searching):
-            replanner.start_search()
-        if replanner.is_searching:
-            self._searched_at_s = now_s
-
     def _decide_cutover(self, now_s: float) -> Decision:
         target, replanner, snapshot = self._target, self._replanner, self._target.snapshot
         step, replanner.step = replanner.step, Routes()
@@ -406,7 +395,6 @@ class PipelinePlanner:
         holdings = select_holdings(target, cutover, replanner.is_searching)
         if not cutover.decode:
             return Decision(True, holdings, loses_cache=bool(snapshot.lost_end_layer))
-        self._moved_at_s = now_s
         self._replay_end_layer = snapshot.lost_end_layer or self._replay_end_layer
         plan = snapshot.model.encode_routes(cutover)
         if target.mode is Mode.VACATING:

@@ -23,14 +23,17 @@ from layerpool.planner.starts import (
     apply_ready_moves,
     create_balanced_plans,
     repair_plan,
+    spread_prompt_layers,
     vacate_slow_nodes,
 )
 from layerpool.planner.target import Mode, Target
 
+MIN_MOVING_INTERVAL_S = 8.0  # between two searches for a target, while one is pending
+MAX_SEARCH_INTERVAL_S = 30.0  # reached long after the last change
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
 # On the steps of a search, as compared with one for a target.
 FIRST_PLAN_STEP_FACTOR = 4.0
-STEP_FACTOR = 2.0  # a part of the target may gain only with a chain of further moves
+STEP_FACTOR = 1.0  # a part of the target may gain only with a chain of further moves
 FIRST_STEP_FACTOR = 0.5  # right after an event, when the target's search waits for it
 FAILOVER_STEP_FACTOR = 0.3
 QUICK_STEP_FACTOR = 0.03  # before that after a slowdown, so that it fits into one tick
@@ -55,13 +58,35 @@ class Replanner:
         self._generator = np.random.default_rng(0)
         self._search: Generator[None, None, None] | None = None
         self._search_count = 0
+        self._searched_at_s = -math.inf  # when the last search for a target ended
+        self._step_key: object = None  # of the last search for a step
 
     @property
     def is_searching(self) -> bool:
         return self._search is not None
 
+    def schedule_search(self, has_changed: bool, event_at_s: float) -> None:
+        """The search for a target is random, so it is repeated, most often right after a change.
+
+        The end of a transfer starts only a search for a step, which uses that transfer at once.
+        """
+        target, step_key = self._target, self._target.get_step_key()
+        interval_s = 1 + (target.now_s - max(target.replaced_at_s, event_at_s)) / 2
+        if target.is_move_overdue() or target.is_stalled:
+            interval_s = 1.0
+        elif not target.is_running:
+            interval_s = max(interval_s, MIN_MOVING_INTERVAL_S)
+        is_due = target.now_s - self._searched_at_s > min(interval_s, MAX_SEARCH_INTERVAL_S)
+        has_step = step_key not in (None, self._step_key)
+        if has_changed or (is_due and not (self.is_searching or has_step)):
+            self.start_search()
+        elif has_step and not self.is_searching:
+            self.step, self._search = Routes(), self._search_step(STEP_FACTOR)
+            self._step_key = step_key
+
     def start_search(self) -> None:
-        self.step, self._search = Routes(), self._run_searches()
+        self.step, self._search, self._step_key = Routes(), self._run_searches(), None
+        self._searched_at_s = self._target.now_s
 
     def advance_search(self, try_run_step: StepRunner) -> bool:
         """Run a few steps, and return whether that has produced a result."""
@@ -85,12 +110,10 @@ class Replanner:
     def _run_searches(self) -> Generator[None, None, None]:
         target = self._target
         self._search_count += 1
-        if target.mode in (Mode.BALANCING, Mode.VACATING) and (
-            target.is_outdated or not target.is_running
-        ):
-            if target.is_outdated and target.snapshot.has_throttled_owner:
+        if target.mode in (Mode.BALANCING, Mode.VACATING) and target.is_outdated:
+            if target.snapshot.is_impaired[target.snapshot.plan[0]].any():
                 yield from self._search_step(QUICK_STEP_FACTOR)
-            yield from self._search_step(FIRST_STEP_FACTOR if target.is_outdated else STEP_FACTOR)
+            yield from self._search_step(FIRST_STEP_FACTOR)
         target.is_outdated &= target.mode is Mode.RECOVERING
         if target.mode is Mode.FIXED:
             target.routes = target.snapshot.view.routes
@@ -100,6 +123,7 @@ class Replanner:
         if target.routes.decode:
             placement = place_replicas(target.snapshot, target.routes, target.standbys)
             target.standbys = yield from placement
+        self._searched_at_s = target.now_s
 
     def _search_step(self, step_factor: float) -> Generator[None, None, None]:
         snapshot, scorer = self._target.snapshot, create_step_scorer(self._target)
@@ -117,15 +141,22 @@ class Replanner:
             for routes in (snapshot.view.routes, target.routes)
             if routes.decode
         ]
+        if snapshot.prediction and snapshot.view.prompt_stages:
+            starts += spread_prompt_layers(snapshot, starts[-1])
         step_factor = 1.0 if snapshot.view.stages else FIRST_PLAN_STEP_FACTOR
         balanced_plans = create_balanced_plans(snapshot)
         if target.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
             step_factor = FAILOVER_STEP_FACTOR
         elif self._search_count % 3 == 0 and not snapshot.has_throttled_owner:
-            starts = []  # a distant plan starts with a lower score, and would never be drawn
+            # A distant plan starts with a lower score, and would never be drawn.
+            starts, balanced_plans = [], self._draw_plans(balanced_plans)
         found = yield from self._search_routes(scorer, starts + balanced_plans, step_factor)
         self._update_target(found.routes)
         yield
+
+    def _draw_plans(self, plans: list[IntArray]) -> list[IntArray]:
+        """Return half of `plans`, since the best start does not always lead to the best plan."""
+        return [plans[i] for i in self._generator.permutation(len(plans))[: len(plans) // 2 + 1]]
 
     def _update_target(self, found: Routes) -> None:
         """An incumbent stays unless it is clearly worse, so that its transfers are not wasted."""
@@ -133,7 +164,7 @@ class Replanner:
         running, incumbent = target.snapshot.view.routes, target.routes
         min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else self.min_gain
         running_score, incumbent_score = map(scorer.score_routes, (running, incumbent))
-        kept = (incumbent_score + min_gain / 2, incumbent)
+        kept = (incumbent_score + min_gain, incumbent)
         if incumbent == running or incumbent_score < running_score:
             kept = (running_score + min_gain, running)
         score, routes = max(kept, (scorer.score_routes(found), found), key=lambda pair: pair[0])

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Generator
 from itertools import compress
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,12 +13,13 @@ from layerpool.planner.interface import Routes
 from layerpool.planner.memory import can_serve
 from layerpool.planner.snapshot import Snapshot
 
-UNSUITABLE_COST = 10.0  # of a standby in its owner's failure domain, or without room to take over
+UNSUITABLE_COST = 20.0  # of a standby in its owner's failure domain, or without room to take over
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 REMOTE_COPY_COST = 5.0  # of a standby on another switch than its owner
-MAX_STAGE_LINK_SHARE = 0.4  # of a standby's port, for the activations after its takeover
-QUEUE_COST_RATIO = 0.15  # of the cost of a copy, for the same time in a queue of other copies
+PROMPT_LOAD_RATIO = 0.5  # of a standby's prompt work, which other nodes cannot take at once
+QUEUE_COST_RATIO = 0.4  # of the cost of a copy, for the same time in a queue of other copies
 THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
+MIN_DISPLACEMENT_DISTANCE = 8  # in layers; a smaller gain in a replay is not worth a transfer
 LAYERS_PER_STEP = 16
 
 Standbys = list[dict[int, str]]
@@ -25,20 +27,20 @@ Standbys = list[dict[int, str]]
 
 
 def find_standby_nodes(snapshot: Snapshot) -> BoolArray:
-    """Return the usable nodes, without a throttled bottleneck whose memory the model needs.
+    """Return the usable nodes, without the bottlenecks that a standby's traffic would slow.
 
-    A standby's traffic uses that node's CPU quota, and no plan can move its layers to compensate.
+    Those are the owners with a full port, and a throttled one whose memory the model needs.
     """
-    model, is_allowed = snapshot.model, snapshot.is_usable.copy()
+    model, is_owner = snapshot.model, snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2))
+    is_allowed = snapshot.is_usable & ~(snapshot.is_port_too_slow & is_owner)
     if snapshot.prediction and snapshot.has_throttled_owner:
         node = snapshot.prediction.busy_s.sum(axis=0).argmax()
-        is_allowed[node] = False
-        names = compress(model.nodes, is_allowed)
-        if model.is_degraded[node] and not can_serve(
-            model.manifest, snapshot.view, names, snapshot.token_count
-        ):
-            return is_allowed
-    return snapshot.is_usable
+        names = set(compress(model.nodes, snapshot.is_usable)) - {model.nodes[node]}
+        if model.is_degraded[node]:
+            is_allowed[node] &= can_serve(
+                model.manifest, snapshot.view, names, snapshot.token_count
+            )
+    return is_allowed
 
 
 def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArray]:
@@ -71,6 +73,16 @@ def place_replicas(
     return standbys
 
 
+class _Room(NamedTuple):
+    """By node, for one more copy of a layer. Shares are those of a link's time with that copy."""
+
+    is_allowed: BoolArray
+    free_bytes: FloatArray
+    incoming_shares: FloatArray
+    prompt_shares: FloatArray  # that the copy adds to the link of the prompt owner
+    uplink_shares: FloatArray
+
+
 class _Placer:
     """Each copy goes to the node for which taking over the layer costs least."""
 
@@ -97,9 +109,18 @@ class _Placer:
         self._copy_bytes -= sizes
         self._free_bytes = snapshot.memory_bytes - sizes.sum(axis=1)
         self._leaving_bytes = (was_prompt & ~self._has_weights) @ snapshot.weight_bytes
-        self._reserved_bytes = self._copy_bytes * snapshot.select_second_copies(0.5 * has_cache)
-        self._reserved_sums = self._reserved_bytes.sum(axis=1)
-        decode_bytes = snapshot.weight_bytes + snapshot.cache_bytes
+        # A second copy that has started keeps its memory and its share of the link.
+        is_second = create_standby_masks(snapshot, previous)[0]
+        is_started = snapshot.backlogs < snapshot.view.demand.used_token_count
+        is_started &= ~snapshot.is_impaired[:, None]
+        is_reserved = snapshot.select_second_copies(0.5 * has_cache)
+        self._is_kept = self._is_existing | (is_second & is_started & ~is_reserved.any(axis=0))
+        self._reserved_bytes = self._copy_bytes * (
+            is_reserved | (self._is_kept > self._is_existing)
+        )
+        # A recovery needs no room for the cache's reserve.
+        used_count = snapshot.view.demand.imminent_token_count or snapshot.token_count
+        decode_bytes = snapshot.weight_bytes + used_count * model.manifest.cache_bytes_per_token
         self._takeover_counts = (snapshot.memory_bytes - is_decode @ decode_bytes) // np.median(
             decode_bytes
         )
@@ -108,7 +129,11 @@ class _Placer:
 
         copy_s = missing_bytes / snapshot.copy_rates[1, :, None]
         self._copy_s = copy_s * bool(snapshot.view.demand.running_count)
-        self._queue_s = (self._copy_s * is_decode).sum(axis=1)  # of each node's earlier copies
+        # Each node's earlier transfers: first those for its own layers.
+        owned_bytes = missing_bytes * is_decode + snapshot.missing_weight_bytes * (
+            is_prompt > is_decode
+        )
+        self._queue_s = owned_bytes.sum(axis=1) / snapshot.copy_rates[1]
         self._copy_costs = copy_s * model.parameters.standby_copy_cost_per_s
         was_planned = np.any(create_standby_masks(snapshot, previous), axis=0)
         self._copy_costs += model.parameters.standby_change_cost * ~was_planned
@@ -116,26 +141,21 @@ class _Placer:
             self._copy_costs *= 0.2
         # Optional copies wait while the links have more urgent work.
         self._is_settled = target == snapshot.view.routes or not snapshot.view.demand.running_count
-        is_second = create_standby_masks(snapshot, previous)[0]
         is_exposed = ~(self._is_existing & ~was_decode).any(axis=0)
         self._is_settled &= not (
             snapshot.view.demand.running_count and (is_second & is_exposed).any()
         )
-        is_started = snapshot.backlogs < 0.9 * snapshot.view.demand.used_token_count
         self._is_new = ~(self._is_existing | is_started)
 
         # Shares of one cycle: of each node's time for decodes, and of its link.
         self._shares = prediction.busy_s[0] / prediction.cycle_s
         layer_share = self._shares.sum() / model.node_factors[self._owners].sum()
         self._layer_shares = layer_share * model.node_factors
+        self._prompt_shares = PROMPT_LOAD_RATIO * prediction.busy_s[1] / prediction.cycle_s
         self._link_shares = prediction.link_s / prediction.cycle_s
         self._entry_shares = model.entry_s / prediction.cycle_s
         self._uplink_shares = prediction.uplink_s / prediction.cycle_s
         self._push_shares = model.push_bytes / model.topology.uplink_rates / prediction.cycle_s
-        # Its port could not carry the activations of a decode stage.
-        stage_bytes = model.load.stream_count * model.manifest.activation_bytes
-        stage_shares = stage_bytes / model.link_rates / prediction.cycle_s
-        self._is_port_too_slow = model.has_slow_port & (stage_shares > MAX_STAGE_LINK_SHARE)
         self._max_link_shares = np.where(
             model.is_degraded & self._has_weights.any(axis=1),
             THROTTLED_OWNER_LINK_SHARE,
@@ -156,47 +176,22 @@ class _Placer:
         """Return the node of a further copy of `layer`, or None if no node has room."""
         snapshot, model = self._snapshot, self._snapshot.model
         owner, prompt_owner = self._owners[layer], self._prompt_owners[layer]
-        self._reserved_sums -= self._reserved_bytes[:, layer]
         self._reserved_bytes[:, layer] = 0.0
-        free_bytes = self._free_bytes - self._copy_bytes[:, layer]
-        is_existing, is_new = self._is_existing[:, layer], self._is_new[:, layer]
-        free_bytes -= np.where(is_existing, 0.0, self._reserved_sums + self._leaving_bytes)
-        is_allowed = (free_bytes >= 0) & self._is_standby_node & ~self._is_copy[:, layer]
-
-        # A prompt owner has the entries of the prompts already.
-        prompt_ratios = model.load.prompt_ratio * ~self._is_prompt[:, layer]
-        incoming_shares = self._link_shares[1] + self._entry_shares * (1 + prompt_ratios)
-        decode_share = self._link_shares[0, owner] + self._entry_shares[owner]
-        prompt_shares = self._entry_shares[prompt_owner] * prompt_ratios
-        if rank:
-            outgoing_shares = self._link_shares[0, prompt_owner] + prompt_shares
-            shares = np.maximum(np.maximum(incoming_shares, outgoing_shares), decode_share)
-            is_kept = model.is_degraded & is_existing  # so that it can take its layers back
-            is_allowed &= (shares <= model.parameters.replication_link_share) | is_kept
-            is_allowed &= ~is_new | (
-                not snapshot.view.demand.running_count
-            )  # it would slow the streams
-        elif (
-            snapshot.view.demand.running_count
-        ):  # the existing copies of later layers use the link too
-            reserved_counts = np.count_nonzero(self._reserved_bytes, axis=1)
-            shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
-            is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)
-            is_allowed = self._exclude_throttled_decode_owners(layer, is_allowed)
-        # An existing copy stays while the links can carry it at all.
-        is_allowed &= (incoming_shares <= 1) | ~model.has_slow_port
-        is_remote = model.topology.switches != model.topology.switches[owner]
-        uplink_shares = is_remote * self._predict_uplink_shares(owner)
-        is_allowed &= uplink_shares <= (model.parameters.replication_link_share if rank else 1)
+        room = self._find_room(layer, rank, self._reserved_bytes)
+        if not (rank or room.is_allowed.any()):
+            room = self._displace_early_copies(layer, room.free_bytes)
+        is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares = room
         if not is_allowed.any():
             return None
+        is_new = self._is_new[:, layer]
+        is_remote = model.topology.switches != model.topology.switches[owner]
         costs = self._compute_failover_costs(layer) + self._copy_costs[:, layer]
         costs += REMOTE_COPY_COST * is_remote
         costs += UNSUITABLE_COST * (uplink_shares > model.parameters.replication_link_share)
         costs += (incoming_shares / model.parameters.link_share) ** 4 + prompt_shares
         costs += NEW_COPY_COST * is_new * (rank > 0 or not self._is_settled)
         # Pushes use a throttled node's CPU quota, but its old copies let it take its layers back.
-        costs += NEW_COPY_COST * model.is_degraded * np.where(is_new, 2, -rank)
+        costs += NEW_COPY_COST * model.is_degraded * np.where(is_new, 2.2, 2 - 3 * rank)
         # Memory that is nearly full cannot take the weights in a failover, nor a moved layer.
         size = self._copy_bytes[:, layer]
         costs += size / (np.maximum(free_bytes, 0) + size + snapshot.weight_bytes[layer]) / 2
@@ -217,12 +212,57 @@ class _Placer:
         self._read_s[owner, node] += snapshot.read_s[node, layer] * ~self._has_weights[node, layer]
         self._link_shares[1, node] = incoming_shares[node]
         if rank:
-            self._link_shares[0, owner] = decode_share
+            self._link_shares[0, owner] += self._entry_shares[owner]
             self._link_shares[0, prompt_owner] += prompt_shares[node]
         if is_remote[node]:
             switches = model.topology.switches[[owner, node]]
             self._uplink_shares[[0, 1], switches] += self._push_shares[switches]
         return node
+
+    def _find_room(self, layer: int, rank: int, reserved_bytes: FloatArray) -> _Room:
+        """`reserved_bytes` are those of the copies that earlier layers have already."""
+        snapshot, model = self._snapshot, self._snapshot.model
+        owner, prompt_owner = self._owners[layer], self._prompt_owners[layer]
+        is_new, has_load = self._is_new[:, layer], bool(snapshot.view.demand.running_count)
+        taken_bytes = (reserved_bytes.sum(axis=1) + self._leaving_bytes) * ~self._is_kept[:, layer]
+        free_bytes = self._free_bytes - self._copy_bytes[:, layer] - taken_bytes
+        is_allowed = (free_bytes >= 0) & self._is_standby_node & ~self._is_copy[:, layer]
+
+        # A prompt owner has the entries of the prompts already.
+        prompt_ratios = model.load.prompt_ratio * ~self._is_prompt[:, layer]
+        incoming_shares = self._link_shares[1] + self._entry_shares * (1 + prompt_ratios)
+        prompt_shares = self._entry_shares[prompt_owner] * prompt_ratios
+        is_allowed &= (incoming_shares <= 1) | ~model.has_slow_port
+        is_remote = model.topology.switches != model.topology.switches[owner]
+        uplink_shares = is_remote * self._predict_uplink_shares(owner)
+        is_allowed &= uplink_shares <= (model.parameters.replication_link_share if rank else 1)
+        if rank:
+            decode_share = self._link_shares[0, owner] + self._entry_shares[owner]
+            outgoing_shares = self._link_shares[0, prompt_owner] + prompt_shares
+            shares = np.maximum(np.maximum(incoming_shares, outgoing_shares), decode_share)
+            is_kept = model.is_degraded & self._is_existing[:, layer]  # to take its layers back
+            is_allowed &= (shares <= model.parameters.replication_link_share) | is_kept
+            is_allowed &= ~(is_new & has_load)  # it would slow the streams
+            is_allowed &= ~snapshot.is_port_too_slow
+        elif has_load:
+            reserved_counts = np.count_nonzero(reserved_bytes, axis=1)
+            shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
+            is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)
+            is_allowed = self._exclude_throttled_decode_owners(layer, is_allowed)
+        return _Room(is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares)
+
+    def _displace_early_copies(self, layer: int, free_bytes: FloatArray) -> _Room:
+        """Give `layer` the room of the copies whose loss would cause the shortest replay."""
+        layers = np.arange(self._reserved_bytes.shape[1])
+        is_enough = self._reserved_bytes.cumsum(axis=1) >= np.maximum(-free_bytes, 1)[:, None]
+        last_layers = (~is_enough).sum(axis=1)  # of the copies that each node would have to drop
+        reserved_bytes = self._reserved_bytes * (layers > last_layers[:, None])
+        room = self._find_room(layer, 0, reserved_bytes)
+        is_allowed = room.is_allowed & (last_layers <= layer - MIN_DISPLACEMENT_DISTANCE)
+        node = np.where(is_allowed, last_layers, layer).argmin()
+        if is_allowed[node]:
+            self._reserved_bytes[node] = reserved_bytes[node]
+        return room._replace(is_allowed=is_allowed & (np.arange(len(is_allowed)) == node))
 
     def _predict_uplink_shares(self, owner: int) -> FloatArray:
         """Return by node the load of the busier uplink, with one more copy pushed to it."""
@@ -248,7 +288,7 @@ class _Placer:
         snapshot, parameters = self._snapshot, self._snapshot.model.parameters
         owner = self._owners[layer]
         counts = self._group_sizes[owner]
-        shares = self._shares + counts * self._layer_shares
+        shares = self._shares + self._prompt_shares + counts * self._layer_shares
         costs: FloatArray = np.minimum(
             (shares + self._layer_shares) ** 3 - shares**3, NEW_COPY_COST
         )
@@ -261,7 +301,8 @@ class _Placer:
                 is_adjacent[self._owners[other]] = True
         costs += parameters.standby_hop_cost * ~is_adjacent
         read_s = (self._read_s[owner] + snapshot.read_s[:, layer]) * ~self._has_weights[:, layer]
-        costs += parameters.standby_read_cost_per_s * self._unloaded_ratio * read_s
-        is_unsuitable = (snapshot.domains == snapshot.domains[owner]) | self._is_port_too_slow
+        read_ratios = self._unloaded_ratio * read_s / parameters.standby_read_s
+        costs += read_ratios**2
+        is_unsuitable = (snapshot.domains == snapshot.domains[owner]) | snapshot.is_port_too_slow
         costs += UNSUITABLE_COST * (is_unsuitable | (counts >= self._takeover_counts))
         return costs

@@ -15,8 +15,9 @@ from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
 LEAVING_RECEIVER_PRICE = 100 * VIOLATION_PRICE  # above the memory violations that one layer repairs
 MAX_LEAVING_DELAY_PRICE = 0.2
+IDLE_COPY_PRICE_RATIO = 0.25
 WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
-EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`
+EXCESS_EXPOSURE_RATIO = 0.13  # of that price, beyond `max_exposure_count`
 REPLAY_PRICE = 30.0  # of a layer whose cache a recovery loses, although a copy exists
 
 
@@ -46,7 +47,7 @@ class PlanScorer:
         is_decode = np.array([True, False])[:, None, None]
         rates = snapshot.copy_rates[1, :, None]
 
-        # Only a decode owner sends the cache, and a replay recomputes the layers up to a lost one.
+        # A recovery copies only from decode owners. A replay recomputes all up to a lost layer.
         is_cache_source = is_running[0] & snapshot.is_cached
         is_needed = np.arange(snapshot.plan.shape[1]) >= snapshot.lost_end_layer
         is_copied = is_cache_source.any(axis=0) & is_needed
@@ -57,7 +58,7 @@ class PlanScorer:
         self._disk_s = np.broadcast_to(snapshot.read_s * is_read, is_running.shape)
         self._upload_s = (
             self._compute_upload_s(snapshot.is_loaded | snapshot.is_stored),
-            self._compute_upload_s(is_cache_source),
+            self._compute_upload_s(is_cache_source if view.needs_recovery else snapshot.is_cached),
         )
 
         # A download crosses an uplink only if no node on the receiver's switch has the file.
@@ -76,9 +77,15 @@ class PlanScorer:
         receiver_price = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PRICE
         if snapshot.is_plan_undersized:
             receiver_price = VIOLATION_PRICE
+        # A transfer delays the decode steps of its receiver, if that has any.
+        copy_ratios = np.where(is_running[0].any(axis=1), 1.0, IDLE_COPY_PRICE_RATIO)
+        copy_prices = parameters.copy_price_per_s * copy_ratios
         self.prices: FloatArray = (
             parameters.move_price * ~is_running
-            + parameters.copy_price_per_s * self._link_s * bool(view.demand.running_count)
+            + parameters.impaired_move_price
+            * (snapshot.is_impaired[:, None] > is_running)
+            * is_decode
+            + copy_prices[:, None] * self._link_s * bool(view.demand.running_count)
             + leaving_prices[:, None]
             + receiver_price * is_leaving_receiver
             + LEAVING_RECEIVER_PRICE * snapshot.is_forbidden
@@ -89,7 +96,9 @@ class PlanScorer:
             self.prices += VIOLATION_PRICE * snapshot.is_download_cut
         if snapshot.cut_links and view.demand.used_token_count and not view.needs_recovery:
             self.prices += VIOLATION_PRICE * snapshot.is_copy_cut
-        if not horizon_s:
+        if horizon_s:
+            self.prices -= parameters.started_move_credit * (snapshot.is_started > is_running)
+        else:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
             self.prices += VIOLATION_PRICE * ~is_ready
             self.prices[0] += parameters.lag_price_per_s * lags_s
@@ -124,8 +133,8 @@ class PlanScorer:
         return sizes
 
     def _compute_upload_s(self, is_holder: BoolArray) -> FloatArray:
-        """Return each node's time for a byte of each layer. A throttled node is the last resort."""
-        is_healthy = is_holder & ~self.snapshot.model.is_degraded[:, None]
+        """Return each node's time for a byte of each layer. An impaired node is the last resort."""
+        is_healthy = is_holder & ~self.snapshot.is_impaired[:, None]
         is_source = np.where(is_healthy.any(axis=0), is_healthy, is_holder)
         shares = is_source / np.maximum(is_source.sum(axis=0), 1)
         times_s: FloatArray = shares / self.snapshot.copy_rates[0, :, None]
@@ -156,6 +165,10 @@ class PlanScorer:
         prices = (self.prices.take(cells) * is_replica).sum(axis=(1, 2))
         if snapshot.cut_links:
             prices += VIOLATION_PRICE * snapshot.count_cut_hops(plans)
+        if model.has_slow_port.any():
+            loads = prediction.link_s.max(axis=0) / prediction.compute_s / parameters.link_share
+            ratios = np.clip(2 * loads - 1.2, 0, 1) * sums.sum_values(is_replica).sum(axis=0)
+            prices += parameters.slow_port_price * (model.has_slow_port @ ratios)
         if self._horizon_s:
             weight_bytes = snapshot.missing_weight_bytes.take(cells % snapshot.is_loaded.size)
             upload_s = self._upload_s[0] @ (weight_bytes * is_replica).sum(axis=1).T

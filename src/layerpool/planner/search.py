@@ -32,7 +32,9 @@ def search_plan(
 ) -> Generator[None, None, Candidate]:
     """Start from the best of `starts`, and return the best plan seen. Yields after each step."""
     model = scorer.snapshot.model
-    receivers = 1 / (1 + scorer.ready_s / RECEIVER_DELAY_S) / (1 + 1000 * scorer.prices**2)
+    receivers = (
+        1 / (1 + scorer.ready_s / RECEIVER_DELAY_S) / (1 + 1000 * scorer.prices.clip(0) ** 2)
+    )
     receivers = receivers.cumsum(axis=1).transpose(0, 2, 1)
     route_count = 1 + (has_prompt_route and scorer.snapshot.standby_mode == "warm")  # that differ
     plans = np.array(starts)
@@ -77,7 +79,7 @@ def _draw_neighbours(
     loads = np.bincount(plan.ravel(), None, len(model.nodes)) * model.node_factors
     prices = scorer.prices[[[0], [1]], plan, layers]
     weights = (is_first | is_last | (prices > 1)) * (1 + (loads[plan] / loads.max()) ** 2 * 4)
-    weights = (weights * (1 + np.minimum(100 * prices, 4)))[:route_count].cumsum()
+    weights = (weights * (1 + np.clip(100 * prices, 0, 4)))[:route_count].cumsum()
     cells = weights.searchsorted(generator.random(count) * weights[-1])
     routes, anchors = np.divmod(cells, layer_count)
     starts, ends = stage_starts[routes, anchors], stage_ends[routes, anchors]
@@ -125,8 +127,9 @@ def _draw_neighbours(
     ]
 
     # A full node has room for another layer only if one leaves it on both routes at once.
-    if route_count == 2 and scorer.snapshot.has_throttled_owner:
-        is_changed = plans[::2] != plan
+    if route_count == 2:
+        mirrored = plans[:: 2 if scorer.snapshot.has_throttled_owner else 3]
+        is_changed = mirrored != plan
         is_mirrored = (is_changed < is_changed[:, ::-1]) & (plan[0] == plan[1])
-        plans[::2] = np.where(is_mirrored, plans[::2, ::-1], plans[::2])
+        mirrored[:] = np.where(is_mirrored, mirrored[:, ::-1], mirrored)
     return plans

@@ -21,6 +21,8 @@ WARM_BACKLOG_FRACTION = 0.02
 WARM_BACKLOG_PER_SEQUENCE = 4  # about two seconds of entries, of which half may be in transit
 MIN_WARM_BACKLOG = 256
 DEFAULT_DISK_BYTES_PER_S = 500e6  # until a disk is measured
+READ_RATIO = 0.1  # of the cost of a download, for a read from the disk
+MAX_STAGE_LINK_SHARE = 0.3  # of a slow port, for the activations of one decode stage
 MIN_COPY_SHARE = 0.2  # of a link that its other traffic seems to fill
 THROTTLED_LINK_RATIO = 0.3  # a throttled node limits its copies, which use its CPU quota
 
@@ -64,6 +66,20 @@ class Snapshot:
     def has_throttled_owner(self) -> bool:
         """Whether a throttled node computes decode steps."""
         return not self.view.needs_recovery and bool(self.model.is_degraded[self.plan[0]].any())
+
+    @cached_property
+    def is_port_too_slow(self) -> BoolArray:
+        """Whether a decode stage would leave the node's port too little room for its pushes."""
+        model = self.model
+        if not (self.prediction and model.has_slow_port.any()):
+            return model.has_slow_port
+        stage_s = model.load.stream_count * model.manifest.activation_bytes / model.link_rates
+        return model.has_slow_port & (stage_s > MAX_STAGE_LINK_SHARE * self.prediction.compute_s)
+
+    @cached_property
+    def is_impaired(self) -> BoolArray:
+        """Whether the node would slow every stream if it took a decode layer over."""
+        return self.model.is_degraded | self.is_port_too_slow
 
     @cached_property
     def is_leaving(self) -> BoolArray:
@@ -236,11 +252,12 @@ class Snapshot:
     def select_second_copies(self, preference: ArrayLike = 0.0) -> BoolArray:
         """Select for each layer one warm cache besides that of its running decode owner.
 
-        It is in another failure domain and on a usable node if possible; `preference`, from 0 to
-        1, decides the rest.
+        It is in another failure domain and on a usable, healthy node if possible; `preference`,
+        from 0 to 1, decides the rest.
         """
         is_candidate = self.is_cached & ~self.get_owner_masks(self.plan)[0]
-        ranks = np.add(1, preference) + 2 * self.is_usable[:, None] + 4 * self.is_other_domain
+        node_ranks = 2 * self.is_usable + 1.1 * ~self.is_impaired
+        ranks = np.add(1, preference) + node_ranks[:, None] + 5 * self.is_other_domain
         ranks = ranks * is_candidate
         is_selected: BoolArray = self.get_owner_masks(ranks.argmax(axis=0)[None])[0] & is_candidate
         return is_selected
@@ -310,6 +327,12 @@ class Snapshot:
         if self.prediction and self.view.demand.running_count:
             shares -= self.prediction.uplink_s / self.prediction.cycle_s
         return np.maximum(shares, MIN_COPY_SHARE)
+
+    @cached_property
+    def is_started(self) -> BoolArray:
+        """Whether a transfer for a future owner has begun, and has had no cutover yet."""
+        moves = self.view.started_moves
+        return self.create_mask([m.layer for m in moves if m.node == n.name] for n in self.nodes)
 
     @cached_property
     def missing_weight_bytes(self) -> FloatArray:

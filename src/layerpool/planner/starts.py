@@ -13,8 +13,10 @@ from layerpool.planner.cut_links import find_connected_owners
 from layerpool.planner.memory import find_retained_owners
 from layerpool.planner.packing import pack_layers
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
-from layerpool.planner.snapshot import Snapshot
+from layerpool.planner.snapshot import READ_RATIO, Snapshot
 
+MAX_INSERTED_NODE_COUNT = 6
+MAX_SPREAD_LAYER_COUNT = 24
 DECODE_NODE_SHARES = np.linspace(0.1, 1.0, 10)
 
 
@@ -67,11 +69,11 @@ def vacate_slow_nodes(snapshot: Snapshot) -> IntArray:
     A throttled node keeps its prompt layers. One with a slow port loses those too.
     """
     model, plan = snapshot.model, snapshot.plan.copy()
-    is_slow = model.is_degraded | model.has_slow_port
+    is_slow = snapshot.is_impaired
     is_ready = snapshot.is_loaded & (snapshot.is_usable > is_slow)[:, None]
     for owners, is_vacated, is_receiver in (
         (plan[0], is_slow, is_ready & snapshot.is_cached),
-        (plan[1], model.has_slow_port, is_ready),
+        (plan[1], snapshot.is_port_too_slow, is_ready),
     ):
         counts = np.bincount(plan[0], minlength=len(is_slow))
         for layer in np.flatnonzero(is_vacated[owners] & is_receiver.any(axis=0)):
@@ -87,6 +89,38 @@ def apply_ready_moves(snapshot: Snapshot, target: IntArray) -> IntArray:
     is_ready = (target >= 0) & snapshot.is_loaded[target, layers]
     is_ready[0] &= snapshot.is_cached[target[0], layers]
     return np.where(is_ready, target, snapshot.plan)
+
+
+def spread_prompt_layers(snapshot: Snapshot, plan: IntArray) -> Iterator[IntArray]:
+    """Yield `plan` with ever more prompt layers moved from the busiest nodes to the least busy.
+
+    Such a move needs only weights. Where several nodes are equally busy, none gains by itself.
+    """
+    model, plan = snapshot.model, plan.copy()
+    busy_s = model.predict_routes(model.decode_plan(plan, True)).busy_s.sum(axis=0)
+    layer_s = model.load.stream_count * model.load.prompt_ratio * model.prompt_token_s
+    layer_s = layer_s * model.node_factors[:, None] * model.layer_factors[1]
+    is_receiver = snapshot.is_usable & ~model.has_slow_port
+    for count in range(1, MAX_SPREAD_LAYER_COUNT + 1):
+        is_decode, is_prompt = snapshot.get_owner_masks(plan)
+        sizes = snapshot.get_replica_bytes(is_decode | is_prompt, is_decode).sum(axis=1)
+        has_room = snapshot.memory_bytes - sizes > snapshot.weight_bytes.max()
+        source = np.where(is_prompt.any(axis=1), busy_s, 0).argmax()
+        node = np.where(is_receiver & has_room, busy_s + layer_s.max(axis=1), np.inf).argmin()
+        # The layer that adds the fewest stages, and then needs the fewest bytes.
+        neighbours = np.array([np.roll(plan[1], 1), np.roll(plan[1], -1)])
+        costs = (neighbours == source).sum(axis=0) - (neighbours == node).sum(axis=0)
+        costs = costs + 2 * snapshot.missing_weight_bytes[node] / snapshot.weight_bytes
+        layer = np.where(
+            is_prompt[source], costs - 4 * model.layer_factors[1].clip(max=1), np.inf
+        ).argmin()
+        if busy_s[node] + layer_s[node, layer] >= busy_s[source]:
+            break
+        plan[1, layer] = node
+        busy_s[[node, source]] += layer_s[[node, source], layer] * [1, -1]
+        if count % 2 == 0:
+            yield plan.copy()
+    yield plan
 
 
 def create_balanced_plans(snapshot: Snapshot) -> list[IntArray]:
@@ -113,7 +147,7 @@ def _balance_nodes(snapshot: Snapshot, is_used: BoolArray) -> Iterator[IntArray]
         decode_counts = _divide_layers(snapshot, capacities, np.zeros(len(is_used)), layer_count)
         if not decode_counts.any():
             continue
-        decode_owners = np.repeat(orders[0], decode_counts[orders[0]])
+        decode_owners = _arrange_stages(snapshot, 0, orders[0], decode_counts)
         yield np.array([decode_owners] * 2)
         decode_s = counts.sum() * model.cost.batch_s + model.load.stream_count * model.token_s
         prompt_s = model.load.stream_count * model.load.prompt_ratio * model.prompt_token_s
@@ -125,14 +159,16 @@ def _balance_nodes(snapshot: Snapshot, is_used: BoolArray) -> Iterator[IntArray]
             axis=0,
         )
         if prompt_counts.sum() == layer_count:
-            yield np.array([decode_owners, np.repeat(orders[1], prompt_counts[orders[1]])])
+            yield np.array([decode_owners, _arrange_stages(snapshot, 1, orders[1], prompt_counts)])
 
 
 def _order_nodes(snapshot: Snapshot) -> IntArray:
     """Switches, and the nodes of each, keep the order of their layers, or else of their disks."""
     topology, layers = snapshot.model.topology, np.arange(snapshot.plan.shape[1])
     weights = snapshot.get_owner_masks(snapshot.plan) + 0.01 * snapshot.is_stored + 1e-9
-    positions = (weights @ layers / weights.sum(axis=2)).round(3)
+    # The median ignores the single layers that a failover has scattered.
+    medians = (weights.cumsum(axis=2) < weights.sum(axis=2, keepdims=True) / 2.001).sum(axis=2)
+    positions = medians + (weights @ layers / weights.sum(axis=2) / len(layers)).round(4)
     switch_weights = topology.members @ weights[0]
     switch_positions = (switch_weights @ layers / switch_weights.sum(axis=1)).round(3)
     switch_ranks = switch_positions.argsort(kind="stable").argsort()
@@ -140,6 +176,32 @@ def _order_nodes(snapshot: Snapshot) -> IntArray:
         kind="stable"
     )
     return orders
+
+
+def _arrange_stages(snapshot: Snapshot, route: int, order: IntArray, counts: IntArray) -> IntArray:
+    """Return the owners of one stage of `counts` layers for each node, in `order`.
+
+    A node that is new on the route goes where the fewest bytes must be transferred.
+    """
+    order, switches = order[counts[order] > 0], snapshot.model.topology.switches
+    sizes = snapshot.missing_weight_bytes + snapshot.missing_cache_bytes * (route == 0)
+    sizes += READ_RATIO * snapshot.weight_bytes * ~snapshot.is_loaded
+    totals = np.pad(sizes.cumsum(axis=1), ((0, 0), (1, 0)))
+    new_nodes = np.setdiff1d(order, snapshot.plan[route]) if snapshot.view.stages else order[:0]
+    for node in new_nodes[np.argsort(-counts[new_nodes])][:MAX_INSERTED_NODE_COUNT]:
+        others, count = order[order != node], counts[node]
+        starts = np.concatenate([[0], counts[others].cumsum()])
+        before, after = (
+            totals[others, starts[1:] + shift] - totals[others, starts[:-1] + shift]
+            for shift in (0, count)
+        )
+        costs = totals[node, starts + count] - totals[node, starts]
+        costs[1:] += (before - after).cumsum()
+        is_peer = switches[others] == switches[node]
+        if is_peer.any():
+            costs[~(np.append(is_peer, False) | np.append(False, is_peer))] = np.inf
+            order = np.insert(others, costs.argmin(), node)
+    return np.repeat(order, counts[order])
 
 
 def _divide_layers(

@@ -37,6 +37,7 @@ class Target:
         self.changed_at_s = 0.0  # when the mode or the pool last changed
         self.abandoned_at_s = -math.inf  # when a target last made no progress
         self.revised_at_s = -math.inf  # when one target last replaced another
+        self.replaced_at_s = -math.inf  # when a cutover last called for a new target
         self._parameters = parameters
         self._snapshot: Snapshot | None = None
         self._missing_bytes = math.inf  # of the target and its second copies
@@ -118,7 +119,20 @@ class Target:
             self.routes = Routes()
         self._record_progress()
         self._update_eviction()
-        return has_changed or bool(previous and previous.view.routes != snapshot.view.routes)
+        has_cutover = bool(previous and previous.view.routes != snapshot.view.routes)
+        if has_cutover and (self.is_running or self.mode is not Mode.BALANCING):
+            self.replaced_at_s, has_changed = now_s, True
+        return has_changed
+
+    def get_step_key(self) -> object:
+        """Return a value that changes when a new step may be possible; None without a target."""
+        snapshot = self.snapshot
+        if self.is_running or self.mode not in (Mode.BALANCING, Mode.VACATING):
+            return None
+        is_decode, is_prompt = snapshot.get_owner_masks(self.plan) & snapshot.is_loaded
+        is_ready = np.array([is_decode & snapshot.is_cached, is_prompt])
+        is_ready &= ~snapshot.get_owner_masks(snapshot.plan)
+        return is_ready.tobytes(), bool(snapshot.view.pinned_holdings)
 
     def _update_exchange(self, now_s: float, snapshot: Snapshot) -> None:
         """An exchange becomes an ordinary recovery if it loses a node, or makes no progress."""
@@ -188,7 +202,7 @@ class Target:
         """Decode layers may leave a throttled node in several small steps, each of them urgent."""
         if self.mode is Mode.VACATING:
             return True
-        if self.snapshot.has_throttled_owner:
+        if self.snapshot.is_impaired[self.snapshot.plan[0]].any():
             return self.predict_gain() > self._parameters.overlap_gain
         return self.predict_gain() > self._parameters.urgent_gain
 

@@ -14,7 +14,7 @@ from __future__ import annotations
 import math
 from collections import deque
 from dataclasses import dataclass, field
-from statistics import median
+from statistics import median, median_low
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.estimation.batch_sizes import (
@@ -25,6 +25,7 @@ from layerpool.planner.estimation.batch_sizes import (
 )
 from layerpool.planner.estimation.layer_costs import predict_nominal_duration_s, scale_cost
 from layerpool.planner.estimation.layer_factors import LayerFactors
+from layerpool.planner.estimation.window import WindowMaximum
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 
 BLOCK_DURATION_S = 1.0  # wall-clock duration of one term of a long average
@@ -34,6 +35,9 @@ SEVERE_SLOWDOWN = 2.3
 MODERATE_LOST_TIME_THRESHOLD_S = 1.5
 """A node's own copies can halve its speed for seconds. A slowdown that is not severe therefore
 needs this much lost time, and a probe that shows it too."""
+STALL_WINDOW_S, STALL_THRESHOLD_RATIO = 120.0, 3.0
+"""If the typical node has stalled for `s` in this window and then run at its usual speed, as with
+steal time, a slowdown needs `STALL_THRESHOLD_RATIO * s` of lost time."""
 SUSPECT_LOST_TIME_S = 0.1  # two stalls of a 30% quota; from here on, a probe checks the node
 SPEED_TOLERANCE = 1.25  # smaller changes are left to the long average
 PROBE_TOLERANCE = 2.0  # single probes on a shared machine differ by up to 1.5
@@ -66,6 +70,8 @@ class NodeEstimate:
     lost_s: float = 0.0  # the CUSUM statistic
     excursion_measured_s: float = 0.0  # since `lost_s` was last 0
     excursion_expected_s: float = 0.0
+    excursion_stall_s: float = 0.0  # the most that one severely slow report has added to them
+    stalls_s: WindowMaximum = field(default_factory=lambda: WindowMaximum(STALL_WINDOW_S))
     probe_slowdown: float = 1.0  # of its last probe against its healthy speed
     is_suspect: bool = False  # its samples or its last probe call for another probe
     healthy_layer_s: float | None = None  # set while the node is degraded
@@ -103,6 +109,7 @@ class NodeEstimate:
 
     def reset_excursion(self) -> None:
         self.lost_s = self.excursion_measured_s = self.excursion_expected_s = 0.0
+        self.excursion_stall_s = 0.0
 
     def discard_block(self) -> None:
         self.block_started_at_s = math.inf
@@ -152,7 +159,9 @@ class Estimator:
                 estimate.throttled_at_s = now_s
             self._record_degraded_probe(now_s, node, cost)
         elif now_s - estimate.sampled_at_s < MAX_PROBE_INTERVAL_S / 2:
-            if was_suspect and estimate.probe_slowdown > SEVERE_SLOWDOWN:
+            # Where stalls are common, one of them can slow a probe.
+            has_stalls = self._get_lost_time_threshold_s() > LOST_TIME_THRESHOLD_S
+            if was_suspect and estimate.probe_slowdown > SEVERE_SLOWDOWN and not has_stalls:
                 self._degrade_node(now_s, node, self._convert_cost(cost))
                 estimate.is_confirmed = True
         elif not 1 / SPEED_TOLERANCE**2 < change < SPEED_TOLERANCE**2:
@@ -326,6 +335,10 @@ class Estimator:
         neighbours = filter(None, (ratios.get(size_class + step) for step in (-1, 1)))
         return next((CostRatio(entry.ratio) for entry in neighbours if entry.block_count), None)
 
+    def _get_lost_time_threshold_s(self) -> float:
+        stalls_s = [e.stalls_s.value for e in self.nodes.values() if e.block_count]
+        return max(LOST_TIME_THRESHOLD_S, STALL_THRESHOLD_RATIO * median_low(stalls_s or [0.0]))
+
     def _detect_slowdown(
         self, now_s: float, node: str, measured_s: float, expected_s: float, margin: float
     ) -> None:
@@ -337,12 +350,15 @@ class Estimator:
         max_excess_s = max(0.6 * LOST_TIME_THRESHOLD_S, 2.5 * expected_s)
         estimate.lost_s += min(measured_s - expected_s * (1 + margin), max_excess_s)
         if estimate.lost_s <= 0:
+            estimate.stalls_s.record_value(now_s, estimate.excursion_stall_s)
             estimate.reset_excursion()
             return
         estimate.excursion_measured_s += measured_s
         estimate.excursion_expected_s += expected_s
         estimate.is_suspect |= estimate.lost_s >= SUSPECT_LOST_TIME_S
-        if estimate.lost_s < LOST_TIME_THRESHOLD_S:
+        if measured_s > SEVERE_SLOWDOWN * expected_s:
+            estimate.excursion_stall_s = max(estimate.excursion_stall_s, measured_s - expected_s)
+        if estimate.lost_s < self._get_lost_time_threshold_s():
             return
         change = estimate.excursion_measured_s / estimate.excursion_expected_s
         self.update_scale(now_s)
