@@ -72,6 +72,7 @@ class CacheDemand:
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share
     waiting_count: int = 0  # sequences that wait for admission or for their prefill
     replay_token_count: int = 0  # that paused streams must recompute
+    reused_ratio: float = 0.0  # of the recent prompt tokens: the share that was in the cache
     is_cache_full: bool = False  # requests have waited for memory for `FULL_CACHE_DELAY_S`
     has_detached_sequences: bool = True  # no stream count has them; assumed until the first count
 

@@ -18,6 +18,8 @@ NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 REMOTE_COPY_COST = 5.0  # of a standby on another switch than its owner
 PROMPT_LOAD_RATIO = 0.5  # of a standby's prompt work, which other nodes cannot take at once
 QUEUE_COST_RATIO = 0.4  # of the cost of a copy, for the same time in a queue of other copies
+REUSE_GAIN = 4.5
+"""Of a copy on the prompt owner, if all prompt tokens are reused: it then pulls no prefix."""
 THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
 MIN_DISPLACEMENT_DISTANCE = 8  # in layers; a smaller gain in a replay is not worth a transfer
 LAYERS_PER_STEP = 16
@@ -189,6 +191,7 @@ class _Placer:
         costs += REMOTE_COPY_COST * is_remote
         costs += UNSUITABLE_COST * (uplink_shares > model.parameters.replication_link_share)
         costs += (incoming_shares / model.parameters.link_share) ** 4 + prompt_shares
+        costs[prompt_owner] -= REUSE_GAIN * snapshot.view.demand.reused_ratio**2
         costs += NEW_COPY_COST * is_new * (rank > 0 or not self._is_settled)
         # Pushes use a throttled node's CPU quota, but its old copies let it take its layers back.
         costs += NEW_COPY_COST * model.is_degraded * np.where(is_new, 2.2, 2 - 3 * rank)

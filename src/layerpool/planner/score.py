@@ -53,7 +53,8 @@ class PlanScorer:
         is_copied = is_cache_source.any(axis=0) & is_needed
         is_awaited = is_copied & (not snapshot.lost_end_layer)  # a replay starts without copies
         self._cache_bytes = snapshot.missing_cache_bytes * is_copied
-        self._link_s = (snapshot.missing_weight_bytes + self._cache_bytes * is_decode) / rates
+        cache_ratios = np.where(is_decode, 1.0, view.demand.reused_ratio)  # prompts read that
+        self._link_s = (snapshot.missing_weight_bytes + self._cache_bytes * cache_ratios) / rates
         is_read = snapshot.is_stored & ~snapshot.is_loaded
         self._disk_s = np.broadcast_to(snapshot.read_s * is_read, is_running.shape)
         self._upload_s = (

@@ -26,6 +26,7 @@ With the timeout of a worker that loses its leader, this is within the 10 minute
 MAX_WAIT_RATIO = 4
 """A request waits for another's prompt if it shares 1 / this of what that has yet to compute."""
 HIT_RATIO_TOKEN_COUNT = 50_000  # the prompt tokens over which `hit_ratio` is averaged
+MAX_HIT_RATIO_WEIGHT = 0.1  # of one request in that average
 MIN_RETAINED_RATIO = 0.05
 MAX_RETAINED_CONTEXT_COUNT = 8
 
@@ -144,7 +145,7 @@ class PrefixCache:
         extent = self._create_extent(sequence.sequence_id, sequence.prefix)
         extent.api_key_id = sequence.api_key_id
         if sequence.request:
-            weight = min(sequence.length / HIT_RATIO_TOKEN_COUNT, 1.0)
+            weight = min(sequence.length / HIT_RATIO_TOKEN_COUNT, MAX_HIT_RATIO_WEIGHT)
             self.hit_ratio += weight * (sequence.prefix_length / sequence.length - self.hit_ratio)
             self._update_pending_block(sequence)
 
@@ -249,12 +250,12 @@ class PrefixCache:
         Rows in flight still access the extents in `busy_ids`.
         """
 
+        def needs_removal(extent: Extent) -> bool:
+            is_expired = now_s - extent.last_used_s >= RETENTION_S
+            return is_expired or len(self.finished) > max_extent_count
+
         def needs_eviction(extent: Extent) -> bool:
-            return (
-                self.retained_token_count > max_token_count
-                or len(self.finished) > max_extent_count
-                or now_s - extent.last_used_s >= RETENTION_S
-            )
+            return self.retained_token_count > max_token_count or needs_removal(extent)
 
         for oldest in list(self.finished.values()):
             if not needs_eviction(oldest):
@@ -265,8 +266,13 @@ class PrefixCache:
                 extent = self.finished.get(key)
                 if extent is None or key in busy_ids or not needs_eviction(extent):
                     break
-                self._set_length(extent, min(max(extent.child_lengths, default=0), extent.length))
-                if extent.child_lengths:
+                length = max(extent.child_lengths, default=0)
+                if not needs_removal(extent):  # a next turn then computes only the evicted end
+                    excess_count = self.retained_token_count - max_token_count
+                    kept_count = extent.length - excess_count
+                    length = max(length, kept_count - kept_count % BLOCK_TOKEN_COUNT)
+                self._set_length(extent, min(length, extent.length))
+                if extent.child_lengths or extent.length:
                     break
                 self._remove_extent(extent)
 
