@@ -64,9 +64,6 @@ def test_few_streams_are_not_interrupted_for_another_key():
     assert pipeline.scheduler.preemption_count == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-few-large-streams-fill-the-cache.md"
-)
 def test_small_request_starts_while_few_streams_of_another_key_fill_the_cache():
     pipeline = Pipeline()
     start_streams(pipeline, 2, prompt_length=4000, max_tokens=1000)

@@ -84,9 +84,6 @@ def check_recovery(pipeline, sequences):
         raise RecoveryTimeoutError(f"a request had no token for {delay_s:g} s after the repair")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=RecoveryTimeoutError, reason="it waits for the end of a running stream"
-)
 def test_preempted_stream_advances_after_a_repair_while_the_cache_is_full():
     pipeline = Pipeline()
     sequences = start_streams(pipeline, 4, prompt_length=1000, max_tokens=1000)

@@ -1,5 +1,6 @@
 """The bound on the entries that the prompt route's owners hold."""
 
+from layerpool.scheduler import delays
 from layerpool.scheduler.prompt_cache import RELEASE_TRANSIT_S, RETENTION_S, PromptCacheLedger
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.states import SequenceState
@@ -42,11 +43,11 @@ def test_rows_in_flight_keep_the_entries_of_a_released_sequence():
 
 def test_prompt_route_waits_for_handovers_at_the_bound(monkeypatch):
     pipeline, token_counts = TwoRoutes(), []
-    monkeypatch.setattr(pipeline.scheduler._prompt_policy, "get_overflow_ratio", lambda *_: 0.0)
+    monkeypatch.setattr(delays, "OVERFLOW_RATE_WEIGHT", 0.0)
     monkeypatch.setattr(pipeline.scheduler.handovers, "is_congested", lambda now_s: False)
     monkeypatch.setattr("layerpool.scheduler.handover.HANDOVER_TIMEOUT_S", 10**6)
     pipeline.confirming_stages, stages = (), pipeline.confirming_stages
-    sequences = [pipeline.submit_request(f"{i}", prompt_length=3000) for i in range(8)]
+    sequences = [pipeline.submit_request(f"{i}", prompt_length=3000) for i in range(14)]
 
     def record_token_count():
         token_counts.append(sum(pipeline.scheduler.update_prompt_lengths(pipeline.now_s).values()))

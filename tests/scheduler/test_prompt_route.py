@@ -4,8 +4,8 @@ from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.routes import Route
+from layerpool.scheduler import delays
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
-from layerpool.scheduler.prompt_route import RESERVE_DURATIONS_S
 from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, change_capacity, start_streams
 
 STAGES = (Stage("first", 0, 3), Stage("second", 3, LAYER_COUNT))
@@ -26,7 +26,7 @@ class TwoRoutes(Pipeline):
         scheduler = self.scheduler
         for stage, sequence_ids in scheduler.handovers.create_queries(self.now_s, STAGES).items():
             if stage in self.confirming_stages:
-                lengths = {key: scheduler.admitted[key].committed_length for key in sequence_ids}
+                lengths = {key: scheduler.admitted[key].handover_length for key in sequence_ids}
                 scheduler.handovers.record_lengths(self.now_s, stage, lengths)
         scheduler.complete_handovers(self.now_s, STAGES)
         batches = super().issue_microbatches()
@@ -79,25 +79,81 @@ def test_short_continuation_avoids_a_delayed_prompt_route():
     assert pipeline.get_positions(second, Route.DECODE)[:60] == list(range(320, 380))
 
 
-def test_chunks_are_small_after_a_high_rate_of_short_prompts():
+def create_queue_of_long_prompts():
     pipeline = TwoRoutes()
     timing = PipelineTiming(LayerCost(0.002, 0.0001, 0.0), 20, 60, 0, 0, 0)
     change_capacity(pipeline.scheduler, prompt_timing=timing)
-    for index in range(120):
-        pipeline.submit_request(str(index), prompt_length=100, max_tokens=1)
+    for index in range(8):
+        pipeline.submit_request(f"long-{index}", prompt_length=4000, api_key_id=str(index))
+    for _ in range(20):
         pipeline.run_step()
+    return pipeline
+
+
+def test_short_prompt_gets_small_chunks_of_its_own_ahead_of_long_prompts(monkeypatch):
+    monkeypatch.setattr(delays, "OVERFLOW_RATE_WEIGHT", 0.0)
+    pipeline = create_queue_of_long_prompts()
+    sequence, start_s = pipeline.submit_request("short", prompt_length=300), pipeline.now_s
+    pipeline.run_until(lambda: sequence.output_token_ids)
+    assert pipeline.now_s - start_s < 2
     chunks = [batch for batch in pipeline.batches if batch.route is Route.PROMPT]
-    assert max(len(chunk.token_ids) for chunk in chunks[-20:]) < 80
+    assert all(chunk.is_short == (sequence in chunk.sequences) for chunk in chunks)
+    sizes = [max(len(c.token_ids) for c in chunks if c.is_short == flag) for flag in (False, True)]
+    assert sizes[1] < sizes[0] / 2
 
 
-def test_prompt_route_computes_all_but_the_last_token_and_never_samples():
+def test_short_prompts_leave_long_ones_a_share_of_the_route(monkeypatch):
+    monkeypatch.setattr(delays, "OVERFLOW_RATE_WEIGHT", 0.0)
+    pipeline = create_queue_of_long_prompts()
+    for index in range(800):  # twice what the route computes
+        pipeline.submit_request(str(index), prompt_length=200, api_key_id=f"short-{index}")
+        pipeline.run_step()
+    assert all(f"long-{index}" in pipeline.outputs for index in range(8))
+
+
+def count_microbatches_beside(prompt_count):
+    """Both routes are on the same two nodes, and 40 streams run."""
+    pipeline = TwoRoutes()
+    cost, factors = LayerCost(0.005, 0.0001, 0.0), tuple((stage, 3.0) for stage in STAGES)
+    timing = PipelineTiming(cost, 3, 6, 0, 0, 0, factors)
+    change_capacity(pipeline.scheduler, timing=timing, prompt_timing=timing)
+    start_streams(pipeline, 40, prompt_length=1, max_tokens=5000)
+    for index in range(prompt_count):
+        pipeline.submit_request(str(index), prompt_length=8000)
+    for _ in range(10):
+        pipeline.run_step()
+    return pipeline.scheduler.budget.microbatch_count
+
+
+def test_backlog_gets_the_time_of_shared_nodes_by_fewer_decode_microbatches():
+    assert (count_microbatches_beside(0), count_microbatches_beside(8)) == (2, 1)
+
+
+def test_prompt_route_computes_the_whole_prompt_and_samples_the_first_token():
     pipeline = TwoRoutes()
     sequence = pipeline.submit_request("a", prompt_length=1000, max_tokens=2)
     pipeline.run_until(lambda: len(sequence.output_token_ids) == 2)
-    assert pipeline.get_positions(sequence, Route.PROMPT) == list(range(999))
-    assert pipeline.get_positions(sequence, Route.DECODE) == [999, 1000]
-    prompt_rows = [row for b in pipeline.batches if b.route is Route.PROMPT for row in b.rows]
-    assert not any(row.sampling for row in prompt_rows)
+    assert pipeline.get_positions(sequence, Route.PROMPT) == list(range(1000))
+    assert pipeline.get_positions(sequence, Route.DECODE) == [1000]
+    assert pipeline.outputs["a"] == [0, 1]
+
+
+@pytest.mark.parametrize("is_fenced", [False, True], ids=["timeout", "fence"])
+def test_token_of_the_prompt_route_is_dropped_if_the_decode_route_lacks_its_entry(is_fenced):
+    pipeline = TwoRoutes()
+    pipeline.confirming_stages = ()
+    scheduler, sequence = pipeline.scheduler, pipeline.submit_request("a", prompt_length=100)
+    pipeline.run_until(lambda: sequence.pending_token_id is not None)
+    sequence.pending_token_id, stream = 77, pipeline.stream
+    lengths = {sequence.sequence_id: 99, stream.sequence_id: stream.committed_length}
+    assert sequence.trusted_cache.max_length == 99
+    for stage in STAGES:
+        scheduler.handovers.record_lengths(pipeline.now_s, stage, lengths)
+    if is_fenced:
+        scheduler.discard_microbatches()
+        scheduler.resume_sequences(pipeline.now_s, *[[(LAYER_COUNT, lengths)]] * 2)
+    pipeline.run_until(lambda: "a" in pipeline.outputs)
+    assert (pipeline.outputs["a"], pipeline.get_positions(sequence, Route.DECODE)) == ([0], [99])
 
 
 def test_handover_waits_for_every_decode_stage_and_delays_no_stream():
@@ -110,8 +166,9 @@ def test_handover_waits_for_every_decode_stage_and_delays_no_stream():
     assert pipeline.get_positions(sequence, Route.DECODE) == []
     assert len(pipeline.stream.output_token_ids) == 21
     pipeline.confirming_stages = STAGES
+    assert not sequence.output_token_ids
     pipeline.run_step()
-    assert sequence.output_token_ids == [0]
+    assert sequence.output_token_ids == [0, 1]
 
 
 def test_decode_route_computes_a_prefix_that_never_arrives_and_the_next_prompts():
@@ -226,11 +283,11 @@ def test_small_backlog_of_long_prompts_does_not_overflow_onto_many_streams():
     for index in range(400):
         pipeline.submit_request(f"stream-{index}", prompt_length=1, max_tokens=1000)
     pipeline.run_until(lambda: len(pipeline.outputs) == 401)
-    length = int(250 * RESERVE_DURATIONS_S[-1])  # twelve slightly exceed the route's reserve
+    length = 5000
     prompts = [pipeline.submit_request(str(index), prompt_length=length) for index in range(12)]
     short = pipeline.submit_request("short", prompt_length=100)
     pipeline.run_step()
-    assert pipeline.get_positions(short, Route.DECODE)
+    assert short.issued_length
     assert not any(pipeline.get_positions(prompt, Route.DECODE) for prompt in prompts)
 
 
@@ -246,7 +303,7 @@ class SlowPromptRoute(TwoRoutes):
         self.scheduler._prompt_policy.is_chunk_due = self.is_chunk_due
         self._tokens_per_s = tokens_per_s
 
-    def is_chunk_due(self, now_s, in_flight_s):
+    def is_chunk_due(self, now_s, in_flight_s, is_short):
         token_count = sum(len(b.token_ids) for b in self.batches if b.route is Route.PROMPT)
         return not in_flight_s and token_count < self._tokens_per_s * now_s
 

@@ -290,13 +290,12 @@ def test_one_token_prompt_is_not_starved_by_equal_microbatches(running_count):
 def test_key_is_not_starved_for_requests_that_were_already_served():
     pipeline = Pipeline()
     queue = pipeline.scheduler._queues.waiting
-    *served, last = [
-        pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)
-    ]
-    for sequence in served:
-        queue.remove_sequence(sequence)
+    served = [pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)]
+    for sequence in served[:-1]:
+        queue.record_admission(sequence)
+    sequence = pipeline.submit_request("next", prompt_length=500)
     pipeline.submit_request("other", prompt_length=2000, api_key_id="other")
-    assert queue.peek_sequence() is last
+    assert queue.peek_sequence() is sequence
 
 
 def test_drop_of_capacity_does_not_fail_a_request_that_has_waited_long():

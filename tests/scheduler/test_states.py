@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from layerpool.scheduler.priority import Priority, ServiceClass, Urgency
+from layerpool.scheduler.priority import Priority, ServiceClass
 from layerpool.scheduler.states import ReaderState, SequenceState, SequenceStateError
 from tests.scheduler.pipeline import Pipeline, start_streams
 from tests.scheduler.random_load import RandomLoad
@@ -92,14 +92,6 @@ def test_states_stay_valid_under_random_requests_and_capacities():
     assert sum(load.scheduler.preemption_count for load in loads)
 
 
-def test_overdue_sequence_goes_first_only_within_its_class():
-    priorities = [
-        Priority(ServiceClass.LOW_USAGE_KEY, tag=8000),
-        Priority(ServiceClass.REPLAY, Urgency.OVERDUE, 1e13),
-        Priority(ServiceClass.REPLAY, tag=1),
-        Priority(ServiceClass.INTERACTIVE, Urgency.OVERDUE),
-        Priority(ServiceClass.INTERACTIVE, tag=0),
-        Priority(ServiceClass.BATCH_REPLAY, tag=1),
-        Priority(ServiceClass.BATCH, Urgency.OVERDUE),
-    ]
+def test_deadline_orders_sequences_only_within_their_class():
+    priorities = [Priority(value, deadline) for value in ServiceClass for deadline in (0, 1e13)]
     assert all(first < second for first, second in itertools.pairwise(priorities))

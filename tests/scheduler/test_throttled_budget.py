@@ -1,11 +1,10 @@
 """Each microbatch costs a throttled node CPU quota, so more of them do not shorten its gap."""
 
-import pytest
-
 from layerpool.planner.interface import Routes
 from layerpool.protocol.measurements import ProbeResult
 from layerpool.protocol.plans import create_stages
-from layerpool.scheduler.budget import BudgetPolicy, Demand
+from layerpool.scheduler.budget import BudgetPolicy
+from layerpool.scheduler.demand import Demand, TierDemand
 from tests.planner.pools import Pool
 
 # The owners in a pool of six full nodes, before and after node-00 gives three layers away.
@@ -16,7 +15,7 @@ def count_microbatches(timing, gap_ratio, stream_count=3):
     policy = BudgetPolicy()
     demand = Demand(running_count=stream_count, running_token_count=800 * stream_count)
     for _ in range(500):
-        budget = policy.compute_budget(timing, demand, Demand(), 0.1, allows_prefill=True)
+        budget = policy.compute_budget(timing, None, TierDemand(demand), TierDemand(), 0.1, True)
         policy.record_round_trip(gap_ratio * budget.predicted_gap_s, budget)
     return budget.microbatch_count
 
@@ -30,10 +29,10 @@ def test_a_long_gap_adds_no_microbatch_at_a_throttled_bottleneck():
     assert count_microbatches(timing, 1.0) == count_microbatches(timing, 1.5) == 2
 
 
-def test_a_long_gap_adds_a_microbatch_at_a_healthy_bottleneck():
+def test_a_long_gap_adds_no_microbatch_at_a_healthy_bottleneck():
     pool = Pool([(1, 80)] * 2, 10, 3).run(20)
     [timing] = pool.planner.get_timings(Routes(create_stages(["node-00"] * 5 + ["node-01"] * 5)))
-    assert (count_microbatches(timing, 1.0), count_microbatches(timing, 1.5)) == (2, 3)
+    assert (count_microbatches(timing, 1.0), count_microbatches(timing, 1.5)) == (2, 2)
 
 
 def get_throttled_timing(owner_indexes):
@@ -66,7 +65,7 @@ def compute_healthy_budget(prefill_token_count):
     demand = Demand(140, 140 * 800, waiting_count=8, prefill_token_count=prefill_token_count)
     policy = BudgetPolicy()
     for _ in range(500):
-        budget = policy.compute_budget(timing, demand, Demand(), 0.1, allows_prefill=True)
+        budget = policy.compute_budget(timing, None, TierDemand(demand), TierDemand(), 0.1, True)
     return budget
 
 
@@ -74,9 +73,6 @@ def test_decodes_alone_leave_a_margin_for_a_slowdown():
     assert compute_healthy_budget(0).predicted_gap_s / 0.3 < 2.5
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-prefill-leaves-no-slowdown-margin.md"
-)
 def test_prefill_leaves_a_margin_for_a_slowdown():
     budget = compute_healthy_budget(20_000)
     stage_work_s = 40 * budget.layer_duration_s * budget.microbatch_count

@@ -15,7 +15,7 @@ from layerpool.leader.settlement import SettlementStep
 from layerpool.models import interface
 from layerpool.protocol.plans import Stage, get_owners
 from layerpool.protocol.routes import Route
-from layerpool.scheduler import prompt_route
+from layerpool.scheduler import delays, prompt_route
 from layerpool.scheduler.handover import HandoverTable
 from layerpool.simulation.clock import InvariantError
 from layerpool.worker.cache.cache_set import CacheSet
@@ -141,7 +141,8 @@ def randomize_routes(monkeypatch, pool):
     monkeypatch.setattr(SlowdownDetector, "requires_deferral", defer_randomly)
     monkeypatch.setattr(CapacityTracker, "update_capacity", update_both_timings)
     monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
-    monkeypatch.setattr(prompt_route, "MIN_CHUNK_TOKENS", 8)
+    for module in delays, prompt_route:
+        monkeypatch.setattr(module, "CHUNK_TOKEN_COUNTS", module.CHUNK_TOKEN_COUNTS / 4)
     randomize_prompt_holdings(monkeypatch, pool.seed)
 
 
@@ -153,7 +154,7 @@ def run_with_random_routes(monkeypatch, seed, is_scattered=False):
     def count_handovers(table, *arguments):
         finished = pop_finished(table, *arguments)
         for sequence, length in finished:
-            pool.counts["handover" if length == sequence.committed_length else "expired"] += 1
+            pool.counts["handover" if length == sequence.handover_length else "expired"] += 1
         return finished
 
     with monkeypatch.context() as patch:

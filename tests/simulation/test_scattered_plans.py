@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from layerpool.protocol.messages import TrafficClass
-from layerpool.scheduler import prompt_route
+from layerpool.scheduler import delays
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.simulation.clock import InvariantError
 from layerpool.worker.cache.follower import CacheFollower
@@ -89,12 +89,12 @@ def lagging_prompt_owners(monkeypatch):
         await asyncio.sleep(0.0 if priority.traffic_class is TrafficClass.TAIL else 1.0)
         return await pull_segment(follower, client, priority, *arguments)
 
-    def is_chunk_due(policy, now_s, in_flight_s):
+    def is_chunk_due(policy, now_s, in_flight_s, is_short):
         return not in_flight_s and now_s % 3 < 0.5
 
     monkeypatch.setattr(CacheFollower, "_pull_segment", pull_late)
     monkeypatch.setattr(PromptRoutePolicy, "is_chunk_due", is_chunk_due)
-    monkeypatch.setattr(prompt_route, "MAX_CHUNK_TOKENS", 16)
+    monkeypatch.setattr(delays, "CHUNK_TOKEN_COUNTS", delays.CHUNK_TOKEN_COUNTS[:1])
     monkeypatch.setattr(scattering, "MOVED_ROUTES", [scattering.Route.PROMPT])
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from layerpool.models.interface import SamplingParameters
 from layerpool.protocol.messages import Microbatch, Revocation, Row
 from layerpool.protocol.plans import Stage
-from layerpool.protocol.routes import Route
+from layerpool.protocol.routes import MIN_PROMPT_SHARE, Lane, Route
 from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.deferral import SlowdownDetector
 from layerpool.worker.node import WorkerNode
@@ -18,7 +18,6 @@ from layerpool.worker.route_sharing import (
     BACKGROUND_SLICE_S,
     MAX_DECODE_SLICE_S,
     MAX_QUEUED_DECODE_S,
-    MIN_PROMPT_SHARE,
 )
 from tests.worker.test_fence import create_assignment
 
@@ -143,7 +142,7 @@ def test_job_does_not_preempt_a_chunk_that_writes_its_entries(
     row = Row(sequence_id, start_position, 1, LAYER_COUNT, None, 0, prefix)
     worker.node.handle_leader_message(Microbatch(worker.stamp, 6, 0, [row], [0]))
     assert len(worker.node.jobs) == 1 + is_preempting
-    assert not worker.node.get_progress(Route.DECODE).is_blocked
+    assert not worker.node.get_progress(Lane.DECODE).is_blocked
     worker.finish_job(0.001)
     assert [job.microbatch.microbatch_id for job in worker.node.jobs] == [6]
 
@@ -272,3 +271,18 @@ def test_replayed_row_skips_the_layers_of_its_stage_past_its_exit():
     jobs = [worker.finish_job(0.01) for _ in range(2)]
     assert [(len(job.layers), len(job.layout.token_rows)) for job in jobs] == [(1, 51), (3, 1)]
     assert worker.get_result_ids() == [0]
+
+
+def test_short_chunk_overtakes_a_long_one_between_two_slices():
+    worker = Worker(prompt_stages=(Stage("worker", 0, LAYER_COUNT),))
+    worker.send_microbatch(0, prompt_start=0, route=Route.PROMPT)
+    short = Microbatch(
+        worker.stamp, 2, 0, [Row(2, 0, 5, LAYER_COUNT, None, 0)], [0] * 5, route=Route.PROMPT
+    )
+    worker.node.handle_leader_message(replace(short, is_short=True))
+    worker.finish_job(BACKGROUND_SLICE_S)
+    while not worker.get_result_ids():
+        worker.finish_job(BACKGROUND_SLICE_S)
+    assert worker.get_result_ids() == [2]
+    progress = worker.node.get_progress(Lane.PROMPT)
+    assert (progress.oldest_microbatch_id, progress.forwarded_microbatch_ids) == (0, {})

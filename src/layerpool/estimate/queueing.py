@@ -2,18 +2,15 @@
 
 from __future__ import annotations
 
-from collections import defaultdict
-from dataclasses import replace
-
 import msgspec
 import numpy as np
 
-from layerpool.planner.cost_model import MIN_ROUTE_SHARES
 from layerpool.planner.interface import PipelineTiming
-from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
-from layerpool.scheduler.prompt_route import PromptRoutePolicy, predict_bottleneck_s
+from layerpool.scheduler.budget import Budget, BudgetPolicy
+from layerpool.scheduler.demand import Demand, TierDemand
+from layerpool.scheduler.prompt_route import predict_bottleneck_s
 
-STEP_COUNT = 6  # of one second, over which the scheduler raises the gap for prompts
+STEP_COUNT, STEP_S = 6, 4.0  # over which the scheduler raises the gap for prompts
 GRID_SIZE = 24  # of the counts for which a budget is computed
 
 
@@ -52,16 +49,20 @@ def _predict_rates(
         waiting_count=waiting_count,
         prefill_token_count=round(max(waiting_count - 0.5, 0) * load.prompt_tokens),
     )
-    budget, chunk_size, prompt_timing = _ask_scheduler(timings, load, running_count, backlog)
+    budget = _ask_scheduler(timings, load, running_count, backlog)
     gap_s = budget.predicted_gap_s
     token_count = (budget.layer_duration_s - cost.batch_s) / cost.token_s * budget.microbatch_count
     prefill_count = max(token_count - running_count, 1e-3)
     # A prompt's last chunk still passes the route, while the next prompt has the budget.
     prompt_rate = 1 / gap_s / (load.prompt_tokens / prefill_count + 1 / max(waiting_count, 1))
-    if prompt_timing:
-        chunk_size = min(chunk_size, load.prompt_tokens)
+    if prompt_timing := budget.prompt_timing:
+        chunk_size = min(budget.chunk_token_count, load.prompt_tokens)
         interval_s = predict_bottleneck_s(prompt_timing, chunk_size, 0)
-        transit_s = prompt_timing.predict_cycle_s(1, chunk_size, 0) - interval_s + 1.5 * gap_s
+        transit_s = (
+            prompt_timing.predict_cycle_s(1, chunk_size, 0)
+            - interval_s
+            + gap_s / budget.microbatch_count
+        )
         prompt_s = interval_s * load.prompt_tokens / chunk_size
         prompt_rate += 1 / (prompt_s + transit_s / max(waiting_count, 1))
     return running_count / load.output_tokens / gap_s, prompt_rate
@@ -69,40 +70,14 @@ def _predict_rates(
 
 def _ask_scheduler(
     timings: list[PipelineTiming], load: RequestLoad, running_count: int, backlog: Demand
-) -> tuple[Budget, float, PipelineTiming | None]:
-    """Return the decode route's settled budget, and the prompt route's chunk size and timing."""
-    timing, prompt_timing = timings[0], timings[1] if len(timings) > 1 else None
-    prompt_policy, policy = PromptRoutePolicy(), BudgetPolicy()
-    for _ in range(STEP_COUNT * 10):
-        prompt_policy.record_prompt(load.prompt_tokens)
-    prompt_policy.update_policy(0.0, 0.0, prompt_timing, backlog, timing)
-    chunk_size = (prompt_policy.chunk_duration_s - timing.cost.batch_s) / timing.cost.token_s
-    demand = Demand(running_count=running_count)
-    ratio = prompt_policy.get_overflow_ratio(backlog, running_count) if prompt_timing else 1.0
-    demand.add_demand(backlog, ratio)
+) -> Budget:
+    """Return the budget once it has settled."""
+    prompt_timing, policy = timings[1] if len(timings) > 1 else None, BudgetPolicy()
+    demand = TierDemand(Demand(running_count=running_count))
+    (demand.prompt if prompt_timing else demand.decode).add_demand(backlog)
+    demand.overflow_token_count = max(demand.prompt.prefill_token_count - load.prompt_tokens, 0)
     for _ in range(STEP_COUNT):
-        budget = policy.compute_budget(timing, demand, Demand(), 1.0, True)
-    if prompt_timing:
-        layer_s = max(
-            budget.layer_duration_s * budget.microbatch_count,
-            budget.microbatch_count * timing.cost.batch_s + running_count * timing.cost.token_s,
+        budget = policy.compute_budget(
+            timings[0], prompt_timing, demand, TierDemand(), STEP_S, allows_prefill=True
         )
-        prompt_timing = _share_nodes(
-            prompt_timing, timing, bool(running_count) * layer_s / budget.predicted_gap_s
-        )
-    return budget, chunk_size, prompt_timing
-
-
-def _share_nodes(
-    timing: PipelineTiming, decode_timing: PipelineTiming, layer_share: float
-) -> PipelineTiming:
-    """Return `timing` in the time that decodes leave, if each layer takes `layer_share` of it."""
-    shares: dict[str, float] = defaultdict(lambda: 1.0)
-    for stage, factor in decode_timing.stage_factors:
-        shares[stage.node] -= factor * layer_share
-    factors: dict[str, float] = defaultdict(float)
-    for stage, factor in timing.stage_factors:
-        factors[stage.node] += factor / max(shares[stage.node], MIN_ROUTE_SHARES[1])
-    return replace(
-        timing, bottleneck_factor=max(factors.values()), total_factor=sum(factors.values())
-    )
+    return budget

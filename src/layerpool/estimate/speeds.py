@@ -16,11 +16,8 @@ from layerpool.planner.cost_model import CostModel
 from layerpool.planner.estimation.load import Load
 from layerpool.planner.interface import PipelineTiming, Routes, Stages
 from layerpool.planner.packing import count_max_tokens
-from layerpool.scheduler.prompt_route import (
-    MAX_CHUNK_TOKENS,
-    MIN_CHUNK_TOKENS,
-    predict_bottleneck_s,
-)
+from layerpool.scheduler.delays import CHUNK_TOKEN_COUNTS
+from layerpool.scheduler.prompt_route import predict_bottleneck_s
 
 JOB_OVERHEAD_S = 0.0013  # of the event loop for each job; see journal/single-stream.md
 REQUEST_OVERHEAD_S = 0.06  # HTTP, the admission and the handover; see journal/capacity-estimate.md
@@ -110,13 +107,9 @@ def _predict_prompt_s(pipeline: PlannedPipeline, routes: Routes, load: RequestLo
         interval_s = predict_bottleneck_s(timing, chunk_size, 0)
         return timing.predict_cycle_s(1, chunk_size, 0) + (chunk_count - 1) * interval_s
 
-    sizes = np.geomspace(MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS, 5)
+    sizes = CHUNK_TOKEN_COUNTS[::2]
     prompt_s = min(predict_duration_s(math.ceil(load.prompt_tokens / size)) for size in sizes)
-    return (
-        REQUEST_OVERHEAD_S
-        + prompt_s
-        + _predict_single_gap_s(pipeline, routes, load) * bool(routes.prompt)
-    )
+    return REQUEST_OVERHEAD_S + prompt_s
 
 
 def _predict_loaded_times_s(

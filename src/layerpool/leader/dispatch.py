@@ -36,10 +36,12 @@ class MicrobatchDispatcher:
         term = self._term
         if term.phase in (Phase.STARTING, Phase.FENCING) or not term.port.is_lease_valid():
             return
+        if term.phase is Phase.RUNNING:
+            term.scheduler.complete_handovers(now_s, term.epochs.stages)
         runs = self._requests.commit_results(now_s)
         self._submit_sampler_commands(now_s)
         if term.phase is Phase.RUNNING and not self._parameters.awaited_ids:
-            self._advance_handovers(now_s)
+            self._send_prefix_queries(now_s)
             while batch := term.scheduler.create_microbatch(now_s):
                 self._send_microbatch(batch)
         if runs:
@@ -66,12 +68,12 @@ class MicrobatchDispatcher:
             route=batch.route,
             decode_row_count=batch.decode_row_count,
             expected_gap_s=batch.budget.predicted_gap_s,
+            is_short=batch.is_short,
         )
         term.port.send_to_worker(stage.node, microbatch)
 
-    def _advance_handovers(self, now_s: float) -> None:
+    def _send_prefix_queries(self, now_s: float) -> None:
         term, stages = self._term, self._term.epochs.stages
-        term.scheduler.complete_handovers(now_s, stages)
         for stage, sequence_ids in term.scheduler.handovers.create_queries(now_s, stages).items():
             query = PrefixQuery(term.create_stamp(), stage, sequence_ids)
             term.port.send_to_worker(stage.node, query)

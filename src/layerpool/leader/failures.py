@@ -11,7 +11,7 @@ from layerpool.leader.returned_cache import SurvivingCache
 from layerpool.leader.stalls import StallDetector
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.cut_links import Link
-from layerpool.protocol.routes import Route, get_route_stages
+from layerpool.protocol.routes import Lane, Route, get_route_stages
 
 FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
@@ -31,7 +31,7 @@ class FailureDetector:
         self.exclusions = ExclusionPolicy(term.members, term.port.send_to_worker, self._find_owners)
         term.placement.planner.cut_links = term.members.cut_links.keys()  # a live view
         self._term = term
-        self._stalls = {route: StallDetector(route) for route in Route}
+        self._stalls = {lane: StallDetector(lane) for lane in Lane}
         self._counted_members: set[Member] = set()  # whose cache the replay already uses
 
     def _find_owners(
@@ -96,8 +96,8 @@ class FailureDetector:
 
     def _find_stall(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
         plans = self._term.epochs.live_plans
-        for route, detector in self._stalls.items():
-            oldest_id = self._term.scheduler.get_oldest_awaited_id(route)
+        for lane, detector in self._stalls.items():
+            oldest_id, route = self._term.scheduler.get_oldest_awaited_id(lane), lane.route
             stages = next(filter(None, (get_route_stages(p, route) for p in reversed(plans))), ())
             if suspects := detector.find_suspects(
                 now_s, oldest_id, stages, healthy, len(plans) > 1

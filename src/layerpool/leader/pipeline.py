@@ -201,11 +201,7 @@ class PipelineController:
             cache_token_count=demand.used_token_count,
             cache_token_capacity=capacity.admission_token_count,
             predicted_gap_s=self.scheduler.budget.predicted_gap_s,
-            capacity_tokens_per_s=sum(
-                1 / max(timing.cost.token_s * timing.bottleneck_factor, 1e-9)
-                for timing in (capacity.timing, capacity.prompt_timing)
-                if timing
-            ),
+            capacity_tokens_per_s=capacity.tokens_per_s,
             max_prompt_token_count=self._context_limit.token_count,
             growth_token_count=demand.growth_token_count,
             has_unreliable_owner=self.members.has_unreliable_owner(),

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from layerpool.leader.members import Member
 from layerpool.protocol.plans import Stage
-from layerpool.protocol.routes import Route
+from layerpool.protocol.routes import Lane
 
 STALL_TIMEOUT_S = 0.5
 """After this time the suspects test their links; nothing is revoked before that test ends."""
@@ -24,8 +24,8 @@ def is_in_transit(suspects: list[str], members: dict[str, Member]) -> bool:
 
 
 class StallDetector:
-    def __init__(self, route: Route = Route.DECODE) -> None:
-        self._route = route
+    def __init__(self, lane: Lane = Lane.DECODE) -> None:
+        self._lane = lane
         self._position: tuple[int | None, int, int] = (None, 0, 0)
         self._progress_s = 0.0
 
@@ -47,7 +47,7 @@ class StallDetector:
         if microbatch_id is None:
             self._progress_s = now_s
             return []
-        reports = {name: member.report.progress[self._route] for name, member in members.items()}
+        reports = {name: member.report.progress[self._lane] for name, member in members.items()}
         holders = [name for name, r in reports.items() if r.oldest_microbatch_id == microbatch_id]
         pending = [s for s in stages if not reports[s.node].has_forwarded(microbatch_id, s)]
         is_computing = any(
@@ -58,14 +58,14 @@ class StallDetector:
         entry_count = sum(
             members[stage.node].report.cached_token_counts.get(layer, 0)
             for stage in pending
-            if stage.node in holders and is_settling and self._route is Route.DECODE
+            if stage.node in holders and is_settling and self._lane is Lane.DECODE
             for layer in stage.layers
         )
         position = (microbatch_id, len(pending), entry_count)
         if is_computing or self._position != position:
             self._position, self._progress_s = position, now_s
         timeout_s = STALL_TIMEOUT_S
-        if holders and self._route is Route.PROMPT:
+        if holders and self._lane is not Lane.DECODE:
             timeout_s = BLOCKED_PROMPT_TIMEOUT_S
         elif holders and is_settling:
             timeout_s = BLOCKED_CATCH_UP_TIMEOUT_S

@@ -23,7 +23,7 @@ BLOCK_TOKEN_COUNT = 32
 MIN_CONTEXT_TOKENS = 2048
 """A pool serves once its memory holds the weights and a cache of this many tokens."""
 
-MIN_PROMPT_CACHE_TOKENS = 16_384
+MIN_PROMPT_CACHE_TOKENS = 32_768
 
 YIELD_INTERVAL_S = 0.003
 """The computation between two calls of a `YieldCallback`. Each call must acquire the GIL."""

@@ -26,8 +26,6 @@ FloatArray = NDArray[np.float64]
 BoolArray = NDArray[np.bool_]
 IntArray = NDArray[np.int64]
 
-MIN_ROUTE_SHARES = (0.3, 0.15)  # of the time of a node that has stages on both routes
-MAX_SHARED_CYCLE_S = 1.5  # above which decodes take more of that time, and prompts wait instead
 MIN_PROMPT_LATENCY_SHARE = 0.5  # the scheduler uses fewer microbatches while prompts wait
 
 
@@ -244,7 +242,7 @@ class CostModel:
         return self.parameters.collision_ratio * collisions
 
     def get_timings(self, routes: Routes, healthy_ratios: FloatArray) -> list[PipelineTiming]:
-        """Return the timing of each route, in the time that the other route leaves its nodes.
+        """Return the timing of each route, as if the other route left its nodes all of their time.
 
         `healthy_ratios` has each node's time without its throttle, over its time with it.
         """
@@ -255,16 +253,10 @@ class CostModel:
             factors = self.node_factors[indexes] * np.add.reduceat(
                 self.layer_factors[route], [stage.start_layer for stage in stages]
             )
-            shares = 1 - prediction.busy_s[1 - route] / prediction.cycle_s
-            shares = np.maximum(shares, MIN_ROUTE_SHARES[route])
-            if not (route or self.is_replay):
-                shares = np.clip(shares * prediction.cycle_s / MAX_SHARED_CYCLE_S, shares, 1.0)
             links_s = self.manifest.activation_bytes / self.link_rates[indexes]
             hops_s = [max(pair) for pair in pairwise(links_s.tolist())]
-            # Decodes go first, so prompts reduce only their rate, and not their latency.
-            total_factor = (factors / shares[indexes] if route else factors).sum()
             overhead_s = self.hop_overhead_s * len(stages) if route else prediction.hop_overhead_s
-            node_factors = np.bincount(indexes, factors, len(shares)) / shares
+            node_factors = np.bincount(indexes, factors, len(self.nodes))
             if not route:
                 node_factors *= np.where(self.is_degraded, self.parameters.throttle_margin, 1.0)
             healthy_factors = factors * healthy_ratios[indexes]
@@ -276,7 +268,7 @@ class CostModel:
                 PipelineTiming(
                     cost=self.cost,
                     bottleneck_factor=float(node_factors.max()),
-                    total_factor=float(total_factor),
+                    total_factor=float(factors.sum()),
                     slowest_hop_token_s=max(hops_s, default=0.0),
                     total_hop_token_s=sum(hops_s),
                     hop_overhead_s=float(overhead_s),

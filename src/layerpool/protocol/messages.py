@@ -15,7 +15,7 @@ from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, Plan, Stage
 from layerpool.protocol.requests import GenerationRequest
-from layerpool.protocol.routes import Route
+from layerpool.protocol.routes import Lane, Route
 from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
@@ -307,7 +307,7 @@ class PeerTestResult(Message, frozen=True):
 
 
 class RouteProgress(Record, frozen=True):
-    """A worker's microbatches of one route."""
+    """A worker's microbatches of one lane."""
 
     oldest_microbatch_id: int | None = None  # queued or running
     # By the end layer of a stage: the highest id that has left the worker after that stage.
@@ -347,7 +347,7 @@ class WorkerReport(Message, frozen=True):
     samples: list[StageSample]
     assignment_serial: int
     catch_up_serial: int  # the assignment as of which it lacks no cache as a new owner
-    progress: tuple[RouteProgress, ...]  # indexed by `Route`
+    progress: tuple[RouteProgress, ...]  # indexed by `Lane`
     compute_duration_s: float  # for which it has had jobs, none of which ended; else 0
     freed_sequence_count: int = 0  # by the last `LiveSequences`
     failure_domain: str = ""
@@ -441,6 +441,11 @@ class Microbatch(Message, frozen=True):
     is_split: bool = False  # it has only the decode rows, or only the others
     is_deferred: bool = False
     sent_s: float = 0.0  # by the clock of the worker that sent it
+    is_short: bool = False  # on the prompt route: it has only short prompts
+
+    @property
+    def lane(self) -> Lane:
+        return Lane(self.route + self.is_short)
 
     @property
     def is_background(self) -> bool:

@@ -6,10 +6,25 @@ from enum import IntEnum
 
 from layerpool.protocol.plans import Plan, Stage
 
+MIN_PROMPT_SHARE = 0.05
+"""Of a decode owner's time. The leader leaves prompts more, by issuing fewer microbatches."""
+
 
 class Route(IntEnum):
     DECODE = 0  # samples every token, and computes the prompts that `PROMPT` does not
-    PROMPT = 1  # computes prompts and replays in large chunks, and never samples
+    PROMPT = 1  # computes prompts and replays in large chunks, and samples their next token
+
+
+class Lane(IntEnum):
+    """The microbatches of one lane pass each stage in the order of their ids."""
+
+    DECODE = 0
+    PROMPT = 1
+    SHORT_PROMPT = 2  # small chunks on the prompt route, which overtake those of `PROMPT`
+
+    @property
+    def route(self) -> Route:
+        return Route.PROMPT if self else Route.DECODE
 
 
 def get_route_stages(plan: Plan, route: Route) -> tuple[Stage, ...]:

@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
-from layerpool.scheduler.key_shares import DOMINANT_SHARE, KeyShares
+from layerpool.scheduler.key_shares import DOMINANT_SHARE, MIN_DOMINANT_SEQUENCE_COUNT, KeyShares
 from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.priority import ServiceClass
 from layerpool.scheduler.sequences import Sequence
@@ -15,7 +15,7 @@ from layerpool.scheduler.states import ReaderState
 from layerpool.scheduler.waiting import WaitingQueue
 
 MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
-MAX_CANDIDATE_COUNT = 32
+MAX_CANDIDATE_COUNT = 64
 OVERSIZED_TIMEOUT_S = 30.0
 LARGE_HEAD_RATIO = 0.1
 """Of the capacity. A smaller head soon fits, so only much smaller requests may go past it."""
@@ -25,6 +25,10 @@ ADMISSION_LIMIT_RATIO = 0.9
 FULL_CACHE_SHARE = 0.75
 """Dominant keys that together hold more of the capacity are displaced without a delay."""
 DISPLACEMENT_TIMEOUT_S = 20.0
+FEW_STREAMS_TIMEOUT_S = 15.0
+"""After this wait of the queue's head, a key is dominant however few its streams are."""
+TURN_REPLAY_RATIO = 10
+"""A stream has run for this multiple of its replay's time before another's turn displaces it."""
 
 
 class AdmissionControl:
@@ -107,18 +111,6 @@ class AdmissionControl:
         self._blocked_since_s = math.inf
         sequence.first_overtaker_id = None
 
-    def promote_overdue_streams(self, now_s: float, capacity: int) -> bool:
-        """Apply the order of `WaitingQueue.promote_overdue_streams` while the head lacks memory.
-
-        It ends once all interrupted streams fit together. Returns whether the head has changed.
-        """
-        head = self._waiting.peek_sequence()
-        if head and not self._has_memory_for(head.reserved_token_count, head, capacity):
-            self._waiting.promote_overdue_streams(now_s, capacity)
-        elif head and head.is_replay:
-            self._waiting.restore_replay_order(capacity - self.reserved_token_count)
-        return self._waiting.peek_sequence() is not head
-
     def promote_low_usage_keys(self, now_s: float, capacity: int) -> None:
         """Let other keys pass a dominant key whose replays or cache block the queue.
 
@@ -128,7 +120,7 @@ class AdmissionControl:
         if head is None or head.is_batch:
             return
         if not self._has_memory_for(head.reserved_token_count, head, capacity):
-            shares = self._count_shares()
+            shares = self._count_shares(now_s - self._blocked_since_s)
             if excess_count := (+self._count_excess_tokens(shares, capacity)).total():
                 free_count = excess_count + capacity - self.reserved_token_count
                 self._waiting.promote_low_usage_keys(now_s, shares, free_count)
@@ -148,7 +140,7 @@ class AdmissionControl:
         yield from sorted(self._admitted.values(), key=get_rank)
 
     def find_displaced_sequences(
-        self, now_s: float, capacity: int, max_capacity: int
+        self, now_s: float, capacity: int, max_capacity: int, token_s: float
     ) -> list[Sequence]:
         """Return sequences of lower rank whose cache the queue's head needs; all or none.
 
@@ -159,6 +151,9 @@ class AdmissionControl:
         If the head fits into `max_capacity`, that of the best plan, only the planner's moves and
         copies keep it waiting. They must not cost a stream its cache, so a key that does not fill
         the cache is then displaced only after `DISPLACEMENT_TIMEOUT_S`.
+
+        Streams that no plan holds together take turns: one that has waited for that timeout
+        displaces those that have run long enough. A replay takes `token_s` for each token.
         """
         blocked_since_s, self._blocked_since_s = min(self._blocked_since_s, now_s), math.inf
         head = self._waiting.peek_sequence()
@@ -171,17 +166,29 @@ class AdmissionControl:
         if missing_count <= 0:
             return []
         self._blocked_since_s = blocked_since_s
+        blocked_s = now_s - blocked_since_s
         excess_counts: Counter[str] = Counter()
         if has_low_usage:
-            excess_counts = self._count_excess_tokens(self._count_shares(), capacity)
+            excess_counts = self._count_excess_tokens(self._count_shares(blocked_s), capacity)
             held_count = excess_counts.total() + len(excess_counts) * DOMINANT_SHARE * capacity
             if (
                 capacity + missing_count <= max_capacity
                 and held_count < FULL_CACHE_SHARE * capacity
-                and now_s - blocked_since_s < DISPLACEMENT_TIMEOUT_S
+                and blocked_s < DISPLACEMENT_TIMEOUT_S
                 and not self._is_sequence_count_full()
             ):
                 excess_counts.clear()
+
+        def has_turn_ended(sequence: Sequence) -> bool:
+            turn_s = TURN_REPLAY_RATIO * sequence.length * token_s
+            is_protected = sequence.priority.service_class is ServiceClass.LOW_USAGE_KEY
+            return now_s - sequence.turn_start_s >= turn_s and not is_protected
+
+        is_turn = (
+            head.is_replay
+            and capacity + missing_count > max_capacity
+            and now_s - head.turn_start_s >= DISPLACEMENT_TIMEOUT_S
+        )
         victims = []
         remaining_readers: dict[int, Counter[int]] = {}
         for sequence in self.iterate_victims():
@@ -195,6 +202,7 @@ class AdmissionControl:
                 sequence.is_batch
                 or (is_cancelled and (head.is_replay or has_low_usage))
                 or (is_new and head.is_replay)
+                or (is_turn and has_turn_ended(sequence))
                 or excess_counts[sequence.api_key_id] >= max(sequence.reserved_token_count, 1)
             ):
                 victims.append(sequence)
@@ -229,10 +237,12 @@ class AdmissionControl:
     def _is_sequence_count_full(self) -> bool:
         return len(self._admitted) + self._prefixes.pinned_extent_count >= MAX_ADMITTED_COUNT
 
-    def _count_shares(self) -> KeyShares:
+    def _count_shares(self, blocked_s: float = 0.0) -> KeyShares:
+        """The queue's head has lacked memory for `blocked_s`."""
         sequences = [*self._admitted.values(), *self._waiting.get_sequences()]
         interactive = (s for s in self._admitted.values() if not s.is_batch)
-        return KeyShares(sequences, self._prefixes.count_pinned_by_key(interactive))
+        min_count = 1 if blocked_s >= FEW_STREAMS_TIMEOUT_S else MIN_DOMINANT_SEQUENCE_COUNT
+        return KeyShares(sequences, self._prefixes.count_pinned_by_key(interactive), min_count)
 
     def _count_excess_tokens(self, shares: KeyShares, capacity: int) -> Counter[str]:
         """Return, by dominant key, the cache that it holds beyond its share of `capacity`."""

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
 
 from layerpool.planner.interface import PipelineTiming
@@ -20,3 +21,16 @@ class Capacity:
     timing: PipelineTiming | None = None  # of the decode route; without it, nothing is issued
     prompt_timing: PipelineTiming | None = None
     prefix_pull_token_s: float = math.inf  # 0 if the prompt route's owners have all of the cache
+
+    @property
+    def tokens_per_s(self) -> float:
+        """What both routes compute together, without the microbatches' fixed cost."""
+        timings = [timing for timing in (self.timing, self.prompt_timing) if timing]
+        if not timings:
+            return 0.0
+        shares: dict[str, float] = defaultdict(float)  # of each node's time, with both routes full
+        for timing in timings:
+            for stage, factor in timing.stage_factors:
+                shares[stage.node] += factor / timing.bottleneck_factor
+        rate = sum(1 / max(t.cost.token_s * t.bottleneck_factor, 1e-9) for t in timings)
+        return rate / max([1.0, *shares.values()])

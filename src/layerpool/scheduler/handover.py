@@ -56,7 +56,7 @@ class HandoverTable:
             self._next_query_s = now_s + QUERY_INTERVAL_S
             for sequence, handover in self.entries.items():
                 for stage in stages:
-                    if handover.lengths.get(stage, 0) < sequence.committed_length:
+                    if handover.lengths.get(stage, 0) < sequence.handover_length:
                         queries.setdefault(stage, []).append(sequence.sequence_id)
         return queries
 
@@ -71,9 +71,9 @@ class HandoverTable:
         finished = []
         for sequence, handover in list(self.entries.items()):
             length = max(handover.get_length(stages), sequence.prefix_length)
-            length = min(length, sequence.committed_length)
+            length = min(length, sequence.handover_length)
             is_expired = now_s - handover.progress_s > handover.timeout_s
-            if length == sequence.committed_length or is_expired:
+            if length == sequence.handover_length or is_expired:
                 del self.entries[sequence]
                 finished.append((sequence, length))
         return finished

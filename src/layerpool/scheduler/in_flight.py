@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Collection
 
-from layerpool.protocol.routes import Route
+from layerpool.protocol.routes import Lane, Route
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 
 MAX_IN_FLIGHT_HEADER_BYTES = 32 * 2**20
@@ -20,13 +20,11 @@ class InFlightTable:
         self.batches: dict[int, IssuedMicrobatch] = {}  # in issue order
         self.next_microbatch_id = 0
         self.awaited_decode_count = 0  # microbatches of the decode route without a result
-        self.awaited_prompt_s = 0.0  # sum of `bottleneck_s` of those of the prompt route
 
     def add_microbatch(self, batch: IssuedMicrobatch) -> None:
         self.batches[batch.microbatch_id] = batch
         self.next_microbatch_id += 2
         self.awaited_decode_count += batch.route is Route.DECODE
-        self.awaited_prompt_s += batch.bottleneck_s
 
     def split_microbatch(self, part_id: int) -> None:
         batch = self.batches.get(part_id - part_id % 2)
@@ -48,24 +46,30 @@ class InFlightTable:
         ):
             return None
         batch.sampled_token_ids = token_ids
-        if route is Route.PROMPT:
-            awaited = (b for b in self.batches.values() if b.sampled_token_ids is None)
-            self.awaited_prompt_s = sum(other.bottleneck_s for other in awaited)
-        elif not batch.is_deferred:
+        if route is Route.DECODE and not batch.is_deferred:
             self.awaited_decode_count -= 1
         return batch
 
     def discard_microbatches(self) -> None:
         self.batches.clear()
-        self.awaited_decode_count, self.awaited_prompt_s = 0, 0.0
+        self.awaited_decode_count = 0
 
     def discard_prompt_microbatches(self) -> None:
         self.batches = {k: b for k, b in self.batches.items() if b.route is Route.DECODE}
-        self.awaited_prompt_s = 0.0
         self.next_microbatch_id += 2  # so that each revocation raises the lowest valid id
 
-    def get_oldest_awaited_id(self, route: Route) -> int | None:
-        batches = (batch for batch in self.batches.values() if batch.route is route)
+    def get_awaited_prompt_s(self, is_short: bool) -> float:
+        """Return the `bottleneck_s` of the chunks without a result, or of the short ones."""
+        batches = (b for b in self.batches.values() if b.is_short >= is_short)
+        return sum(batch.bottleneck_s for batch in batches if batch.sampled_token_ids is None)
+
+    def get_long_chunk_age_s(self, now_s: float) -> float:
+        """Return the time since the oldest awaited microbatch of `Lane.PROMPT` was issued."""
+        microbatch_id = self.get_oldest_awaited_id(Lane.PROMPT)
+        return 0.0 if microbatch_id is None else now_s - self.batches[microbatch_id].issued_s
+
+    def get_oldest_awaited_id(self, lane: Lane) -> int | None:
+        batches = (b for b in self.batches.values() if b.route + b.is_short == lane)
         return min((b.microbatch_id for b in batches if b.sampled_token_ids is None), default=None)
 
     def get_orphaned_ids(self, admitted_ids: Collection[int]) -> set[int]:

@@ -6,17 +6,20 @@ import math
 
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.routes import Route
-from layerpool.scheduler.budget import Budget, BudgetPolicy, Demand
+from layerpool.scheduler.budget import Budget, BudgetPolicy
+from layerpool.scheduler.delays import MAX_TRANSIT_S
+from layerpool.scheduler.demand import TierDemand
 from layerpool.scheduler.in_flight import InFlightTable
 from layerpool.scheduler.load import Load
 from layerpool.scheduler.memory import CacheManager
 from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.replay import get_replay_timing
-from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.table import SequenceTable
 
 PREFILL_PAUSE_S = 1.0
+MAX_OVERTAKEN_S = 2.5 * MAX_TRANSIT_S
+"""No short chunk is issued while a long one has been in flight for longer."""
 MAX_READY_DELAY_S = 0.25
 """A stream that has waited this long for a microbatch gets one beyond the budget's count."""
 MIN_READY_DELAY_RATIO = 1.25
@@ -47,7 +50,7 @@ class MicrobatchIssuer:
             table.queues,
             prompt_policy,
             cache.list_admissible_sequences,
-            self._admit_sequence,
+            cache.admit_sequence,
         )
         self._prefill_resume_s = -math.inf
 
@@ -56,28 +59,40 @@ class MicrobatchIssuer:
         self._prefill_resume_s = now_s + PREFILL_PAUSE_S
 
     def update_budget(self, now_s: float, elapsed_s: float, load: Load) -> None:
-        """Size the microbatches of both routes. Adds the decode route's prefill to `load`."""
+        """Size the microbatches of both routes."""
         capacity, prompt_policy = self._cache.capacity, self._prompt_policy
         if (timing := capacity.timing) is None:
             return
         prompt_policy.prefix_pull_token_s = capacity.prefix_pull_token_s
         prompt_timing = capacity.prompt_timing if self.has_prompt_route else None
-        prompt_policy.update_policy(now_s, elapsed_s, prompt_timing, load.total, timing)
+        prompt_policy.update_route(now_s, elapsed_s, prompt_timing, load.total, timing)
         replays = [sequence for sequence in load.pending if sequence.is_replay]
         prompt_policy.release_slow_replay(now_s, replays, timing, load.total)
-        self._divide_prefill(now_s, load)
-        interactive, batch = load.interactive, load.batch
-        if not (interactive.running_count or interactive.waiting_count):
+        interactive, batch = self._divide_prefill(now_s, load)
+        if not (interactive.decode.running_count or interactive.waiting_count):
             interactive, batch = batch, interactive
         allows_prefill = now_s >= self._prefill_resume_s and not self._in_flight.has_deferred_rows()
         replay_timing = get_replay_timing(timing, load.pending, self.budget, self._layer_count)
         self._builder.all_layers_ratio = replay_timing.bottleneck_factor / timing.bottleneck_factor
         self.budget = self._policy.compute_budget(
-            replay_timing, interactive, batch, elapsed_s, allows_prefill
+            replay_timing, prompt_policy.timing, interactive, batch, elapsed_s, allows_prefill
+        )
+        prompt_policy.update_pacing(self.budget, interactive.prompt, load.total.prefill_position)
+
+    def is_decode_microbatch_due(self) -> bool:
+        """Whether the route has room for one, or a result is about to be committed."""
+        in_flight = self._in_flight
+        return in_flight.awaited_decode_count < self.budget.microbatch_count or any(
+            batch.route is Route.DECODE and batch.sampled_token_ids is not None
+            for batch in in_flight.batches.values()
         )
 
     def issue_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
-        batch = self._create_decode_microbatch(now_s) or self._create_prompt_microbatch(now_s)
+        batch = (
+            self._create_decode_microbatch(now_s)
+            or self._create_prompt_microbatch(now_s, is_short=True)
+            or self._create_prompt_microbatch(now_s, is_short=False)
+        )
         if batch:
             self._in_flight.add_microbatch(batch)
         return batch
@@ -102,30 +117,24 @@ class MicrobatchIssuer:
         admitted = self._table.admitted.values()
         return self._builder.prompt_cache.update_lengths(now_s, admitted, row_extents)
 
-    def _divide_prefill(self, now_s: float, load: Load) -> None:
-        """Add to each service tier the part of `load.pending` that the decode route computes."""
+    def _divide_prefill(self, now_s: float, load: Load) -> tuple[TierDemand, TierDemand]:
+        """Return the interactive and the batch tier, with `load.pending` divided by route."""
         prefixes = self._table.prefixes
-        shared = {False: Demand(), True: Demand()}  # either route may start these; by `is_batch`
-        backlog = Demand()  # of the prompt route
+        tiers = TierDemand(load.interactive), TierDemand(load.batch)
         for sequence in load.pending:
+            tier = tiers[sequence.is_batch]
             if not sequence.is_admitted:
                 prefixes.match_prefix(sequence)
                 if prefixes.is_prefix_pending(sequence):
                     continue  # another sequence computes its next blocks, and is counted
-            is_accepted = self._prompt_policy.accepts_sequence(sequence)
-            if is_accepted:
-                backlog.add_prefill(sequence, sequence.issued_length)
             if sequence.needs_handover:
                 self._table.queues.enqueue_sequence(now_s, sequence)
-            elif is_accepted and not sequence.is_replay:
-                shared[sequence.is_batch].add_prefill(sequence, sequence.prefix_length)
-            else:
-                demand = load.batch if sequence.is_batch else load.interactive
-                demand.add_prefill(sequence, sequence.committed_length)
-        ratio = self._prompt_policy.get_overflow_ratio(backlog, load.total.running_count)
-        load.interactive.add_demand(shared[False], ratio)
-        load.batch.add_demand(shared[True], ratio)
-        self._builder.has_overflow = ratio > 0
+            if self._prompt_policy.accepts_sequence(sequence):
+                tier.prompt.add_prefill(sequence, sequence.issued_length)
+                tier.overflow_token_count += sequence.unissued_count * (not sequence.needs_handover)
+            elif not sequence.needs_handover:
+                tier.decode.add_prefill(sequence, sequence.committed_length)
+        return tiers
 
     def _create_decode_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         in_flight, timing = self._in_flight, self._cache.capacity.timing
@@ -144,26 +153,25 @@ class MicrobatchIssuer:
         self._builder.fill_decode_microbatch(batch, timing)
         return batch if batch.rows else None
 
-    def _create_prompt_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
+    def _create_prompt_microbatch(self, now_s: float, is_short: bool) -> IssuedMicrobatch | None:
         in_flight, policy = self._in_flight, self._prompt_policy
         if (
             not self.has_prompt_route
             or self.is_prompt_route_revoked
             or policy.timing is None
-            or not policy.is_chunk_due(now_s, in_flight.awaited_prompt_s)
+            or not policy.is_chunk_due(now_s, in_flight.get_awaited_prompt_s(is_short), is_short)
+            or (is_short and in_flight.get_long_chunk_age_s(now_s) > MAX_OVERTAKEN_S)
             or self._table.queues.handovers.is_congested(now_s)
             or in_flight.is_route_congested(Route.PROMPT)
         ):
             return None
         batch = IssuedMicrobatch(in_flight.next_microbatch_id, Route.PROMPT, now_s, self.budget)
+        batch.is_short = is_short
         self._builder.fill_prompt_microbatch(batch, policy.timing)
         if not batch.rows:
             return None
         token_count = len(batch.token_ids)
-        batch.bottleneck_s = policy.record_chunk(now_s, token_count, batch.attended_token_count)
+        batch.bottleneck_s = policy.record_chunk(
+            now_s, token_count, batch.attended_token_count, is_short
+        )
         return batch
-
-    def _admit_sequence(self, now_s: float, sequence: Sequence) -> None:
-        if self._prompt_policy.accepts_sequence(sequence):
-            self._prompt_policy.record_prompt(sequence.unissued_count)
-        self._cache.admit_sequence(now_s, sequence)

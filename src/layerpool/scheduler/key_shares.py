@@ -11,7 +11,7 @@ DOMINANT_SHARE = 0.45
 """Twice the busiest key's share of ordinary traffic, and less than each of two equal keys has."""
 
 MIN_DOMINANT_SEQUENCE_COUNT = 8
-"""A few streams are never interrupted for another key, whatever their size."""
+"""Fewer streams are interrupted for another key only after `FEW_STREAMS_TIMEOUT_S`."""
 
 LOW_USAGE_RATIO = 0.5
 """Of the largest key's share. The gap to 1 keeps two keys from displacing each other in turn."""
@@ -20,8 +20,13 @@ LOW_USAGE_RATIO = 0.5
 class KeyShares:
     """The cache that each key's admitted and interrupted sequences need, at one instant."""
 
-    def __init__(self, sequences: Iterable[Sequence], pinned_counts: Counter[str]) -> None:
-        """`pinned_counts` has, by key, the entries of the prefixes that its sequences pin."""
+    def __init__(
+        self, sequences: Iterable[Sequence], pinned_counts: Counter[str], min_sequence_count: int
+    ) -> None:
+        """`pinned_counts` has, by key, the entries of the prefixes that its sequences pin.
+
+        A dominant key has at least `min_sequence_count` sequences.
+        """
         self.pinned_counts = pinned_counts
         self._token_counts = pinned_counts.copy()
         sequence_counts: Counter[str] = Counter()
@@ -35,7 +40,7 @@ class KeyShares:
             for key_id, token_count in self._token_counts.items()
             if key_id
             and token_count > min_token_count
-            and sequence_counts[key_id] >= MIN_DOMINANT_SEQUENCE_COUNT
+            and sequence_counts[key_id] >= min_sequence_count
         }
 
     def add_sequence(self, sequence: Sequence) -> None:

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from layerpool.scheduler.budget import Demand
+from layerpool.scheduler.demand import Demand
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.table import SequenceTable
 
@@ -36,7 +36,6 @@ def count_load(table: SequenceTable, fitting: Collection[Sequence]) -> Load:
             running = load.batch if sequence.is_batch else load.interactive
             running.running_count += 1
             running.running_token_count += sequence.length
-            running.prefixed_token_count += sequence.length * bool(sequence.prefix)
             continue
         if is_admitted or sequence in fitting:
             load.pending.append(sequence)

@@ -17,6 +17,8 @@ DESIRED_CACHE_DECAY_S = 300.0
 FULL_CACHE_DELAY_S = 5.0  # a shorter wait costs less than a failing worker's pauses
 MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
+DESIRED_RETAINED_RATIO = 0.4
+"""Of the cache in use, at full reuse: the room for conversations between two of their turns."""
 EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
 """Of the capacity, for the entries that are computed before the workers learn of an eviction."""
 GROWTH_INTERVAL_PER_SEQUENCE_S, MAX_GROWTH_INTERVAL_S = 0.005, 1.0
@@ -71,12 +73,11 @@ class CacheManager:
 
     def refresh_demand(self, now_s: float, elapsed_s: float, token_gap_s: float) -> Load:
         """Preempt if memory has run out, order the waiting queue, and replace `demand`."""
-        self._table.queues.waiting.promote_overdue_sequence(now_s)
         self._preempt_excess(now_s)
-        self._promote_blocked_sequences(now_s)
+        self._admission.promote_low_usage_keys(now_s, self.capacity.admission_token_count)
         growth = self._update_growth(now_s, token_gap_s)
-        if self.capacity.timing:
-            self._displace_sequences(now_s)
+        if timing := self.capacity.timing:
+            self._displace_sequences(now_s, timing.cost.token_s * timing.bottleneck_factor)
         fitting = self._admission.find_fitting_sequences(self._get_limited_capacity())
         load = count_load(self._table, fitting)
         is_blocked = load.has_blocked_sequences
@@ -94,6 +95,7 @@ class CacheManager:
             context_token_count=load.total.running_token_count,
             waiting_count=load.total.waiting_count,
             replay_token_count=load.total.replay_token_count,
+            reused_ratio=self._table.prefixes.hit_ratio,
             is_cache_full=now_s - self._blocked_since_s > FULL_CACHE_DELAY_S,
             has_detached_sequences=load.has_detached_sequences,
         )
@@ -108,16 +110,10 @@ class CacheManager:
             self._preempt_sequence(now_s, next(victims))
         self._count_reservations()
 
-    def _promote_blocked_sequences(self, now_s: float) -> None:
-        token_count = self.capacity.admission_token_count
-        if self._admission.promote_overdue_streams(now_s, token_count):
-            self._count_reservations()
-        self._admission.promote_low_usage_keys(now_s, token_count)
-
-    def _displace_sequences(self, now_s: float) -> None:
+    def _displace_sequences(self, now_s: float, token_s: float) -> None:
         capacity = self.capacity
         if displaced := self._admission.find_displaced_sequences(
-            now_s, capacity.admission_token_count, capacity.max_token_count
+            now_s, capacity.admission_token_count, capacity.max_token_count, token_s
         ):
             for sequence in displaced:
                 self._preempt_sequence(now_s, sequence)
@@ -154,8 +150,10 @@ class CacheManager:
 
     def _update_desired_count(self, elapsed_s: float, queued_count: int) -> None:
         max_queued_count = max(self._max_context_tokens, MAX_QUEUED_CACHE_RATIO * self._used_count)
+        reserved_count = self._admission.reserved_token_count
+        retained_count = self._table.prefixes.hit_ratio * DESIRED_RETAINED_RATIO * reserved_count
         self._desired_count = max(
-            self._admission.reserved_token_count + min(queued_count, max_queued_count),
+            reserved_count + min(queued_count, max_queued_count) + retained_count,
             self._desired_count * math.exp(-min(elapsed_s, 1) / DESIRED_CACHE_DECAY_S),
         )
 

@@ -26,6 +26,7 @@ MAX_DECODE_ACTIVATION_BYTES = 32 * 2**20
 MAX_ROW_GROUP_HEADER_BYTES = 4 * 2**20
 """A frame's header must hold four groups: the decodes and the prefill of both service tiers."""
 MAX_PREFILL_TOKEN_COUNT = 2048
+MAX_OVERTAKING_TOKEN_COUNT = 4096  # in a row
 OVERTAKING_LENGTH_RATIO = 4
 """A prompt this many times shorter than the one in progress gets up to half of the prefill."""
 
@@ -49,6 +50,7 @@ class IssuedMicrobatch:
     token_ids: list[int] = field(default_factory=list)
     decode_row_count: int = 0  # a slow worker may split off the other rows
     is_deferred: bool = False  # it was split off
+    is_short: bool = False  # on the prompt route: it has only short prompts
     is_regular: bool = True  # it has all the rows that `budget` predicts its round trip for
     attended_token_count: float = 0.0
     header_bytes: int = 0  # an upper bound, as issued
@@ -83,7 +85,6 @@ class MicrobatchBuilder:
         get_admissible_sequences: Callable[[], list[Sequence]],
         admit_sequence: Callable[[float, Sequence], None],
     ) -> None:
-        self.has_overflow = False  # the decode route also takes what the prompt route accepts
         self.all_layers_ratio = 1.0  # of a replay's budget, for a row that passes all layers
         self.prompt_cache = PromptCacheLedger(manifest.max_prompt_cache_tokens)
         self._manifest = manifest
@@ -109,7 +110,9 @@ class MicrobatchBuilder:
                 timing,
                 budget.layer_duration_s,
                 MAX_PREFILL_TOKEN_COUNT,
-                lambda s: not (is_limited and s.is_batch) and self._accepts_on_decode_route(s),
+                lambda s: (
+                    not (is_limited and s.is_batch) and self._accepts_on_decode_route(s, batch)
+                ),
             )
         if budget.batch_token_count is not None and batch.is_regular:
             self._add_batch_rows(batch, timing, budget.batch_token_count)
@@ -137,7 +140,7 @@ class MicrobatchBuilder:
             timing,
             max_duration_s,
             start_count + allowed_count - len(batch.token_ids),
-            lambda s: s.is_batch and self._accepts_on_decode_route(s),
+            lambda s: s.is_batch and self._accepts_on_decode_route(s, batch),
         )
         self._batch_token_credit = max(credit - (len(batch.token_ids) - start_count), 0.0)
         max_token_s = cost.token_s + cost.context_s * self._manifest.max_context_tokens
@@ -147,15 +150,16 @@ class MicrobatchBuilder:
     def fill_prompt_microbatch(self, batch: IssuedMicrobatch, timing: PipelineTiming) -> None:
         policy = self._prompt_policy
         self._add_prefill_rows(
-            batch, timing, policy.chunk_duration_s, MAX_PREFILL_TOKEN_COUNT, policy.accepts_sequence
+            batch,
+            timing,
+            policy.chunk_durations_s[batch.is_short],
+            MAX_PREFILL_TOKEN_COUNT,
+            policy.accepts_sequence,
         )
 
-    def _accepts_on_decode_route(self, sequence: Sequence) -> bool:
-        max_count = self._prompt_policy.max_overflow_token_count
+    def _accepts_on_decode_route(self, sequence: Sequence, batch: IssuedMicrobatch) -> bool:
         return not sequence.needs_handover and (
-            (self.has_overflow and sequence.unissued_count <= max_count)
-            or sequence.is_replay
-            or not self._prompt_policy.accepts_sequence(sequence)
+            batch.budget.has_overflow or not self._prompt_policy.accepts_sequence(sequence)
         )
 
     def _add_decode_rows(
@@ -211,10 +215,11 @@ class MicrobatchBuilder:
             if token_count == 0:
                 return
             if not sequence.is_admitted:
+                self._prompt_policy.record_prompt(sequence)
                 self._admit_sequence(batch.issued_s, sequence)
             self._add_row(batch, sequence, token_count)
             credit = self._overtaking_token_count + (-token_count if is_overtaking else token_count)
-            self._overtaking_token_count = min(credit, MAX_PREFILL_TOKEN_COUNT)
+            self._overtaking_token_count = min(credit, MAX_OVERTAKING_TOKEN_COUNT)
             if sequence.issued_length < end:
                 return
             free_count -= token_count
@@ -244,13 +249,11 @@ class MicrobatchBuilder:
         ]
         if not candidates:
             return None, False
-        first = min(candidates, key=lambda sequence: sequence.priority)
+        first = min(candidates, key=lambda sequence: sequence.prefill_priority)
+        if batch.route is Route.PROMPT:
+            return self._select_in_lane(batch.is_short, candidates, first)
         shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
-        if (
-            batch.route is Route.DECODE
-            and self.has_overflow
-            and self._prompt_policy.accepts_sequence(first)
-        ):
+        if batch.budget.has_overflow and self._prompt_policy.accepts_sequence(first):
             return shortest, False  # a long prompt would be slow here, and cannot move later
         if (
             shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
@@ -258,3 +261,21 @@ class MicrobatchBuilder:
         ):
             return shortest, True
         return first, False
+
+    def _select_in_lane(
+        self, is_short: bool, candidates: list[Sequence], first: Sequence
+    ) -> tuple[Sequence | None, bool]:
+        """A prompt that has started continues, since it may hold cache that `first` waits for."""
+        has_credit = self._overtaking_token_count > 0 or not is_short
+        sequences = (
+            s
+            for s in candidates
+            if self._prompt_policy.is_short_prompt(s) == is_short
+            and (
+                s is first
+                or s.needs_handover
+                or (has_credit and s.priority.service_class is first.priority.service_class)
+            )
+        )
+        sequence = min(sequences, key=lambda s: s.prefill_priority, default=None)
+        return sequence, is_short and not self._prompt_policy.is_short_prompt(first)

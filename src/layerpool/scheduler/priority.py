@@ -16,26 +16,8 @@ class ServiceClass(IntEnum):
     BATCH = 4
 
 
-class Urgency(IntEnum):
-    OVERDUE = 0  # `WaitingQueue` has promoted it within its class, after `OVERDUE_S`
-    REGULAR = 1
-
-
 class Priority(NamedTuple):
-    """Lower values go first, field by field. Equal ones go in the order of their enqueueing.
-
-    | `service_class`        | `tag` if `REGULAR`        | `tag` if `OVERDUE`     |
-    | ---------------------- | ------------------------- | ---------------------- |
-    | `LOW_USAGE_KEY`        | Tokens to compute         |                        |
-    | `REPLAY`               | Tokens to compute         | Time of its last token |
-    | `BATCH_REPLAY`         | Tokens to compute         |                        |
-    | `INTERACTIVE`, `BATCH` | Finish tag of `FairClock` | 0                      |
-    """
+    """Lower values go first, field by field. Equal ones go in the order of their enqueueing."""
 
     service_class: ServiceClass = ServiceClass.INTERACTIVE
-    urgency: Urgency = Urgency.REGULAR
-    tag: float = 0.0
-
-    @property
-    def is_overdue(self) -> bool:
-        return self.urgency is Urgency.OVERDUE
+    deadline: float = 0.0  # in the tokens that `WaitingQueue` has admitted of that class

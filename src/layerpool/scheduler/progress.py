@@ -31,7 +31,10 @@ class ProgressTracker:
         """`pending` are the sequences that need prefill, and have or can get memory."""
         if self._awaited_lengths is None:
             running = (s for s in admitted.values() if s.is_decoding and not s.is_detached)
-            heads = next(running, None), min(pending, key=lambda s: s.priority, default=None)
+            heads = (
+                next(running, None),
+                min(pending, key=lambda s: s.prefill_priority, default=None),
+            )
             self._awaited_lengths = {s: len(s.output_token_ids) for s in heads if s}
         self._awaited_lengths = {
             sequence: length

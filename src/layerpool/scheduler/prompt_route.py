@@ -4,22 +4,19 @@ from __future__ import annotations
 
 import math
 
-import numpy as np
-
 from layerpool.planner.interface import PipelineTiming
-from layerpool.scheduler.budget import REPLAY_GAP_LIMIT_S, Demand
+from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.delays import CHUNK_TOKEN_COUNTS
+from layerpool.scheduler.demand import Demand
+from layerpool.scheduler.limits import REPLAY_GAP_LIMIT_S
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
-MAX_CHUNK_COST_RATIO = 14.0
-"""The token cost of the largest chunk over its fixed cost."""
-MIN_CHUNK_TOKENS, MAX_CHUNK_TOKENS = 32, 512
-MAX_LATENCY_S = 5.0
-"""Of one chunk through the whole route. It delays first tokens and the settling of cutovers."""
-MAX_CHUNK_PROMPT_RATIO = 0.35
-"""Of a typical prompt, unless the backlog is large: each prompt waits for one chunk's latency."""
+SHORT_PROMPT_RATIO = 1.3
+"""Of the typical length. The chunks of shorter prompts are small, and overtake the others."""
 PROMPT_LENGTH_WEIGHT = 0.05
-TARGET_UTILIZATION = 0.7
-"""Below this, smaller chunks trade the route's idle time for an earlier first token."""
+LONG_TRANSIT_WEIGHT = 0.2
+"""Of the long prompts' transit, relative to that of the short ones, which sets their chunks."""
+TYPICAL_CHUNK_TOKENS = 200
 RATE_DECAY_S = 20.0
 PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
 ROUND_TRIP_WEIGHT = 0.2
@@ -30,15 +27,6 @@ MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 45.0, 4.0
 
 The ratio is to the time of an otherwise idle decode route.
 """
-RESERVE_STREAM_COUNTS = (0, 8, 64, 400, 4000)
-RESERVE_PROMPT_COUNTS, RESERVE_DURATIONS_S = (1, 3, 8, 14, 100), (4.0, 4.0, 20.0, 20.0, 20.0)
-"""A prompt on the decode route delays every running stream, so more streams mean a longer queue."""
-OVERFLOW_STREAM_TOKENS = 300_000
-"""Limits a prompt that overflows to this over the running streams, unless the backlog is large.
-
-It cannot move back, so a long one would slow them long after the prompt route has run dry.
-"""
-LARGE_OVERFLOW_RATIO = 0.4
 SUSPENSION_S = 30.0
 SHORT_CONTINUATION_TOKENS, MAX_CONTINUATION_DELAY_S = 96, 2.0
 """Fewer tokens after a reused prefix take the decode route while the prompt route takes longer."""
@@ -61,16 +49,15 @@ def predict_bottleneck_s(
 class PromptRoutePolicy:
     def __init__(self) -> None:
         self.timing: PipelineTiming | None = None  # None while the route must not be used
-        self.chunk_duration_s = 0.0  # of one layer
+        self.chunk_durations_s = [0.0, 0.0]  # of one layer, by `is_short`
+        self._typical_length = 500.0  # geometric mean
+        self._token_counts = [3000.0, 1000.0]  # of recent prompts, by `is_short`
         self.prefix_pull_token_s = math.inf
         self._max_token_count = 0.0  # of a prompt that the route accepts
-        self.max_overflow_token_count = math.inf
-        self._tokens_per_s = 0.0  # at the largest chunk
-        self._mean_prompt_length = MAX_CHUNK_TOKENS / MAX_CHUNK_PROMPT_RATIO  # geometric
         self._round_trip_s = 0.0  # of recent chunks
         self._is_delayed = False
         self._window_s = 0.0
-        self._busy_until_s = -math.inf  # of the slowest stage, if it were the first
+        self._busy_until_s = [-math.inf] * 2  # of the slowest stage, by `is_short`
         self._issued_tokens_per_s = 0.0
         self._duration_ratio = 1.0  # measured over predicted; at most 1, as queues add to it
         self._suspension_end_s = -math.inf
@@ -80,7 +67,7 @@ class PromptRoutePolicy:
     def suspend_route(self, now_s: float) -> None:
         self._suspension_end_s, self.timing = now_s + SUSPENSION_S, None
 
-    def update_policy(
+    def update_route(
         self,
         now_s: float,
         elapsed_s: float,
@@ -93,48 +80,37 @@ class PromptRoutePolicy:
         self.timing = timing if now_s >= self._suspension_end_s else None
         if (timing := self.timing) is None:
             return
-        backlog_token_count, position = demand.prefill_token_count, demand.prefill_position
-        fixed_s = timing.cost.batch_s
-        token_s = max(timing.cost.token_s + timing.cost.context_s * position, 1e-12)
-        hop_s = timing.total_hop_token_s
-        latency_count = (MAX_LATENCY_S - timing.predict_cycle_s(1, 0, 0)) / (
-            token_s * timing.total_factor + hop_s
-        )
-        overhead_count = fixed_s / token_s
-
-        # The backlog takes `(backlog / count) * bottleneck + rest` times a chunk's layer time.
-        rest_factor = max(timing.total_factor - timing.bottleneck_factor, 1e-9)
-        fastest_count = math.sqrt(
-            backlog_token_count * overhead_count * timing.bottleneck_factor / rest_factor
-        )
-        max_count = min(
-            MAX_CHUNK_COST_RATIO * overhead_count,
-            latency_count,
-            max(MAX_CHUNK_PROMPT_RATIO * self._mean_prompt_length, fastest_count),
-            MAX_CHUNK_TOKENS,
-        )
-        max_count = max(max_count, MIN_CHUNK_TOKENS)
-        load_factor = self._issued_tokens_per_s * timing.bottleneck_factor
-        spare_ratio = max(TARGET_UTILIZATION - load_factor * token_s, 1e-9)
-        count = max(fastest_count, load_factor * fixed_s / spare_ratio, MIN_CHUNK_TOKENS)
-        count = min(count, max_count)
-        self.chunk_duration_s = fixed_s + token_s * count
-
-        stage_s = predict_bottleneck_s(timing, max_count, max_count * position)
-        latency_s = timing.predict_cycle_s(1, max_count, max_count * position)
-        self._window_s = WINDOW_LATENCY_RATIO * latency_s + max(2 * stage_s, PACING_LEAD_S)
-        self._tokens_per_s = max_count / stage_s
-        decode_s = decode_timing.predict_cycle_s(
-            math.ceil(max(backlog_token_count, 1) / count),
-            backlog_token_count,
+        token_count, position = demand.prefill_token_count, demand.prefill_position
+        chunk = (TYPICAL_CHUNK_TOKENS, TYPICAL_CHUNK_TOKENS * position)
+        limit_s = decode_timing.predict_cycle_s(1, *chunk) + decode_timing.predict_cycle_s(
+            math.ceil(max(token_count, 1) / TYPICAL_CHUNK_TOKENS),
+            token_count,
             demand.prefill_attended_count,
         )
-        decode_s += decode_timing.predict_cycle_s(1, count, count * position)
-        limit_s = decode_s
         if demand.running_count:
-            limit_s = max(MAX_PROMPT_DURATION_RATIO * decode_s, MAX_PROMPT_DURATION_S)
-        limit_s -= timing.predict_cycle_s(1, count, count * position)
-        self._max_token_count = limit_s * self._tokens_per_s
+            limit_s = max(MAX_PROMPT_DURATION_RATIO * limit_s, MAX_PROMPT_DURATION_S)
+        limit_s -= timing.predict_cycle_s(1, *chunk)
+        tokens_per_s = TYPICAL_CHUNK_TOKENS / predict_bottleneck_s(timing, *chunk)
+        self._max_token_count = limit_s * tokens_per_s
+
+    def update_pacing(self, budget: Budget, backlog: Demand, position: float) -> None:
+        """Adopt the chunks of `budget`, and the time that it leaves to this route."""
+        self.timing = timing = budget.prompt_timing
+        if timing is None:
+            return
+        chunk = (budget.chunk_token_count, budget.chunk_token_count * position)
+        long_count, short_count = self._token_counts
+        short_ratio = min(math.sqrt(LONG_TRANSIT_WEIGHT * short_count / max(long_count, 1e-9)), 1.0)
+        self.chunk_durations_s = [
+            timing.cost.predict_duration_s(count, count * position)
+            for count in (chunk[0], max(chunk[0] * short_ratio, CHUNK_TOKEN_COUNTS[0]))
+        ]
+        stage_s = predict_bottleneck_s(timing, *chunk)
+        self._window_s = WINDOW_LATENCY_RATIO * timing.predict_cycle_s(1, *chunk)
+        self._window_s += max(2 * stage_s, PACING_LEAD_S)
+        queue_s = backlog.prefill_token_count / budget.chunk_token_count * stage_s
+        delay_s = self._round_trip_s + queue_s / OVERTAKEN_QUEUE_RATIO
+        self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
 
     def release_slow_replay(
         self, now_s: float, replays: list[Sequence], decode_timing: PipelineTiming, running: Demand
@@ -178,49 +154,46 @@ class PromptRoutePolicy:
             and (remaining_count <= self._max_token_count or sequence.is_replay)
         )
 
-    def get_overflow_ratio(self, backlog: Demand, running_count: int) -> float:
-        """Return the share of the prompt route's backlog that it does not need to stay busy.
-
-        Also sets `max_overflow_token_count`, and whether the route accepts short continuations.
-        """
-        queue_s = backlog.prefill_token_count / max(self._tokens_per_s, 1e-9)
-        delay_s = self._round_trip_s + queue_s / OVERTAKEN_QUEUE_RATIO
-        self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
-        if not (token_count := backlog.prefill_token_count):
-            return 0.0
-        max_duration_s = float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_DURATIONS_S))
-        reserved_count = min(
-            float(np.interp(running_count, RESERVE_STREAM_COUNTS, RESERVE_PROMPT_COUNTS)),
-            backlog.waiting_count * max_duration_s * self._tokens_per_s / token_count,
+    def is_short_prompt(self, sequence: Sequence) -> bool:
+        if sequence.is_admitted:
+            return sequence.is_short and not sequence.is_replay
+        is_interactive = not (sequence.has_started or sequence.is_batch)
+        return (
+            is_interactive and sequence.unissued_count <= SHORT_PROMPT_RATIO * self._typical_length
         )
-        ratio = max(1 - max(reserved_count, 1) / backlog.waiting_count, 0.0)
-        self.max_overflow_token_count = math.inf
-        if ratio < LARGE_OVERFLOW_RATIO:
-            self.max_overflow_token_count = OVERFLOW_STREAM_TOKENS / max(running_count, 1)
-        return ratio
 
-    def is_chunk_due(self, now_s: float, in_flight_s: float) -> bool:
+    def record_prompt(self, sequence: Sequence) -> None:
+        """Call this before the admission of `sequence`."""
+        if not self.accepts_sequence(sequence):
+            return
+        sequence.is_short, token_count = self.is_short_prompt(sequence), sequence.unissued_count
+        self._typical_length *= (token_count / self._typical_length) ** PROMPT_LENGTH_WEIGHT
+        self._token_counts = [count * (1 - PROMPT_LENGTH_WEIGHT) for count in self._token_counts]
+        self._token_counts[sequence.is_short] += token_count
+
+    def is_chunk_due(self, now_s: float, in_flight_s: float, is_short: bool) -> bool:
         """Chunks leave at the pace of the slowest stage, so that no queue delays a short prompt.
 
-        `in_flight_s` is the time that the chunks in flight take on that stage.
+        `in_flight_s` is the time that the chunks in flight take on that stage. A short chunk
+        waits only for other short ones.
         """
         if self.timing is None:
             return False
-        lead_s = max(self.chunk_duration_s * self.timing.bottleneck_factor, PACING_LEAD_S)
-        is_paced = in_flight_s > 0 and self._busy_until_s - now_s > lead_s
+        lead_s = max(
+            self.chunk_durations_s[is_short] * self.timing.bottleneck_factor, PACING_LEAD_S
+        )
+        is_paced = in_flight_s > 0 and self._busy_until_s[is_short] - now_s > lead_s
         return not is_paced and in_flight_s < self._window_s
 
-    def record_prompt(self, token_count: int) -> None:
-        """`token_count` excludes the reused prefix."""
-        ratio = token_count / self._mean_prompt_length
-        self._mean_prompt_length *= ratio**PROMPT_LENGTH_WEIGHT
-
-    def record_chunk(self, now_s: float, token_count: int, attended_count: float) -> float:
+    def record_chunk(
+        self, now_s: float, token_count: int, attended_count: float, is_short: bool
+    ) -> float:
         """Return the chunk's predicted time on the slowest stage."""
         assert self.timing is not None
         stage_s = predict_bottleneck_s(self.timing, token_count, attended_count)
-        start_s = min(max(self._busy_until_s, now_s), now_s + self._window_s)
-        self._busy_until_s = start_s + PACING_RATIO * self._duration_ratio * stage_s
+        for index in range(1 + is_short):
+            start_s = min(max(self._busy_until_s[index], now_s), now_s + self._window_s)
+            self._busy_until_s[index] = start_s + PACING_RATIO * self._duration_ratio * stage_s
         self._issued_tokens_per_s += token_count / RATE_DECAY_S
         return stage_s
 

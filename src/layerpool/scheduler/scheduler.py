@@ -16,7 +16,7 @@ from layerpool.protocol.messages import (
 )
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.requests import GenerationRequest
-from layerpool.protocol.routes import Route
+from layerpool.protocol.routes import Lane, Route
 from layerpool.scheduler.budget import Budget
 from layerpool.scheduler.capacity import Capacity
 from layerpool.scheduler.handover import HANDOVER_TIMEOUT_S
@@ -53,6 +53,8 @@ class Scheduler:
             manifest, table, self._cache, self._in_flight, self._prompt_policy
         )
         self._refreshed_s = -math.inf
+        self._runs: list[TokenRun] = []  # since the last `commit_results`
+        self._finished: list[Sequence] = []
         self._prompt_revocation_s = -math.inf
         self.sequences: Mapping[str, Sequence] = table.sequences  # by request id
         self.admitted: Mapping[int, Sequence] = table.admitted  # by sequence id, oldest first
@@ -240,8 +242,8 @@ class Scheduler:
             self.refresh_budget(now_s)
         return self._issuer.issue_microbatch(now_s)
 
-    def get_oldest_awaited_id(self, route: Route) -> int | None:
-        return self._in_flight.get_oldest_awaited_id(route)
+    def get_oldest_awaited_id(self, lane: Lane) -> int | None:
+        return self._in_flight.get_oldest_awaited_id(lane)
 
     def split_microbatch(self, part_id: int) -> None:
         """A worker has split the microbatch of which `part_id` is either part."""
@@ -260,33 +262,38 @@ class Scheduler:
             self._issuer.record_round_trip(now_s, batch, end_layer)
 
     def complete_handovers(self, now_s: float, stages: tuple[Stage, ...]) -> None:
-        """Give the decode route, of `stages`, the sequences whose handover has ended."""
+        """Give the decode route, of `stages`, the sequences whose handover has ended.
+
+        Call `commit_results` next, which returns the tokens that the prompt route sampled for them.
+        """
+        if not self.handovers.entries or not self._issuer.is_decode_microbatch_due():
+            return  # the wait for a microbatch would lengthen the gap after such a token
         follows_revocation = now_s - self._prompt_revocation_s <= HANDOVER_TIMEOUT_S
         for sequence, length in self.handovers.pop_finished(now_s, stages):
             if length < sequence.committed_length and not follows_revocation:
                 self._prompt_policy.suspend_route(now_s)
+            token_id = sequence.pending_token_id if length > sequence.committed_length else None
             self._table.complete_handover(now_s, sequence, length)
+            if token_id is not None:
+                self._commit_token(now_s, sequence, token_id, self.next_microbatch_id)
 
     def commit_results(self, now_s: float) -> tuple[list[TokenRun], list[Sequence]]:
         """Commit the rows of each sequence in order.
 
         Returns the new tokens and the sequences that they finished.
         """
-        runs: list[TokenRun] = []
-        finished: list[Sequence] = []
         for batch in [b for b in self.in_flight.values() if b.sampled_token_ids is not None]:
             if all(
                 row.start_position == sequence.committed_length
                 for row, sequence in zip(batch.rows, batch.sequences, strict=True)
                 if self.admitted.get(row.sequence_id) is sequence
             ):
-                self._commit_microbatch(now_s, batch, runs, finished)
+                self._commit_microbatch(now_s, batch)
+        runs, finished, self._runs, self._finished = self._runs, self._finished, [], []
         self.generated_token_count += len(runs)
         return runs, finished
 
-    def _commit_microbatch(
-        self, now_s: float, batch: IssuedMicrobatch, runs: list[TokenRun], finished: list[Sequence]
-    ) -> None:
+    def _commit_microbatch(self, now_s: float, batch: IssuedMicrobatch) -> None:
         del self._in_flight.batches[batch.microbatch_id]
         self.committed_token_count += len(batch.token_ids)
         sampled_token_ids = iter(batch.sampled_token_ids or ())
@@ -299,20 +306,28 @@ class Scheduler:
             self._table.changed_sequences.add(sequence)
             if is_decode and sequence.committed_length % BLOCK_TOKEN_COUNT < row.token_count:
                 self.prefixes.publish_blocks(sequence)  # the row has completed a block
-            output = sequence.output_token_ids
-            if token_id is None or row.token_index != len(output):
-                if sequence.needs_handover:
-                    self._queues.enqueue_sequence(now_s, sequence)
-                continue
-            output.append(token_id)
-            sequence.last_microbatch_id, sequence.last_progress_s = batch.microbatch_id, now_s
-            cached_count = 0 if row.token_index else sequence.prefix_length
-            sequence.cached_token_count += cached_count
-            runs.append(TokenRun(sequence.request_id, row.token_index, [token_id], cached_count))
-            assert sequence.request is not None
-            if sequence.request.is_finished(output, self._manifest.end_token_ids):
-                self.prefixes.publish_blocks(sequence)  # an adopted one may have completed none
-                self._table.remove_sequence(now_s, sequence)
-                finished.append(sequence)
-            else:
+            if token_id is not None and row.token_index == len(sequence.output_token_ids):
+                if is_decode:
+                    self._commit_token(now_s, sequence, token_id, batch.microbatch_id)
+                    continue
+                sequence.pending_token_id = token_id
+                sequence.committed_length = sequence.issued_length = sequence.length - 1
+            if sequence.needs_handover:
                 self._queues.enqueue_sequence(now_s, sequence)
+
+    def _commit_token(
+        self, now_s: float, sequence: Sequence, token_id: int, microbatch_id: int
+    ) -> None:
+        output, token_index = sequence.output_token_ids, len(sequence.output_token_ids)
+        output.append(token_id)
+        sequence.last_microbatch_id = microbatch_id
+        cached_count = 0 if token_index else sequence.prefix_length
+        sequence.cached_token_count += cached_count
+        self._runs.append(TokenRun(sequence.request_id, token_index, [token_id], cached_count))
+        assert sequence.request is not None
+        if sequence.request.is_finished(output, self._manifest.end_token_ids):
+            self.prefixes.publish_blocks(sequence)  # an adopted one may have completed none
+            self._table.remove_sequence(now_s, sequence)
+            self._finished.append(sequence)
+        else:
+            self._queues.enqueue_sequence(now_s, sequence)

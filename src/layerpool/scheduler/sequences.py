@@ -41,8 +41,11 @@ class Sequence:
     fenced_length: int = 0  # the most entries that a worker kept at the last fence
     written_length: float = 0  # the most that was issued since then; infinite after an adoption
     priority: Priority = Priority()  # noqa: RUF009
+    # Sampled on the prompt route. It and the entry of its row count once the handover is complete.
+    pending_token_id: int | None = None
     arrival_s: float = 0.0
-    last_progress_s: float = 0.0  # the time of its newest token, or of its first attachment
+    turn_start_s: float = 0.0  # of its last attachment, admission or loss of cache
+    is_short: bool = False  # its chunks overtake those of longer prompts; set at its admission
     first_overtaker_id: int | None = None  # the next id when it first lacked memory as queue head
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.
     prefix: Prefix = ()
@@ -81,6 +84,13 @@ class Sequence:
         return self.priority.service_class is ServiceClass.REPLAY
 
     @property
+    def prefill_priority(self) -> Priority:
+        """The replays that have memory go shortest first, so that streams resume one by one."""
+        return (
+            Priority(ServiceClass.REPLAY, self.unissued_count) if self.is_replay else self.priority
+        )
+
+    @property
     def api_key_id(self) -> str:
         return self.request.api_key_id if self.request else self.adopted_api_key_id
 
@@ -117,13 +127,19 @@ class Sequence:
 
     @property
     def prompt_route_end(self) -> int:
-        """The position from which the decode route computes; it samples after the last token.
+        """The position from which the decode route computes.
 
         The prompt route stays out of the layers in `trusted_lengths`.
         """
-        if self.is_interrupted:
+        if self.is_interrupted or self.pending_token_id is not None:
             return self.committed_length
-        return min([self.length - 1, *(length for _, length in self.trusted_lengths[1:])])
+        if lengths := self.trusted_lengths[1:]:
+            return min(self.length - 1, *(length for _, length in lengths))
+        return self.length
+
+    @property
+    def handover_length(self) -> int:
+        return self.committed_length + (self.pending_token_id is not None)
 
     @property
     def has_early_exit(self) -> bool:
@@ -187,6 +203,8 @@ class Sequence:
                 f"to {state.value!r}"
             )
         self.state = state
+        if state is not SequenceState.PROMPT_ROUTE:
+            self.pending_token_id = None
 
     def attach_reader(self, request: GenerationRequest) -> None:
         self.request, self.prompt_length = request, len(request.prompt_token_ids)
@@ -233,11 +251,6 @@ class Sequence:
         ):
             self.retained_lengths = ()
 
-    def mark_replay(self) -> None:
-        """Replays go before new requests, shortest first, so streams resume one by one."""
-        service_class = ServiceClass.BATCH_REPLAY if self.is_batch else ServiceClass.REPLAY
-        self.priority = Priority(service_class, tag=self.length - self.committed_length)
-
     def rewind_cache(self, stage_lengths: list[tuple[int, int]], prompt_route_length: int) -> None:
         """Adopt the `(end_layer, length)` that each decode stage has after a fence.
 
@@ -245,6 +258,7 @@ class Sequence:
         all layers, and the decode route has no more. The arguments exclude `prefix_length`.
         """
         self.fenced_length = self.prefix_length + self.trusted_cache.max_length
+        self.pending_token_id = None
         limit = self.length - 1 if self.request else self.length
         steps: list[tuple[int, int]] = []
         prompt_route_length += self.prefix_length

@@ -46,19 +46,20 @@ class SequenceTable:
             sequence = Sequence(request.request_id, None, [])
             self.sequences[request.request_id] = sequence
         is_unclaimed = sequence.reader is ReaderState.UNCLAIMED
-        sequence.attach_reader(request)
-        sequence.output_token_ids += known_token_ids[len(sequence.output_token_ids) :]
-        if is_unclaimed:
-            sequence.last_progress_s = now_s
         self.queues.dequeue_sequence(sequence)
+        sequence.attach_reader(request)
+        sequence.turn_start_s = now_s
+        if new_token_ids := known_token_ids[len(sequence.output_token_ids) :]:
+            sequence.output_token_ids += new_token_ids
+            sequence.pending_token_id = None
+        if is_unclaimed and not sequence.has_started:
+            sequence.arrival_s = now_s
         if not sequence.is_admitted:
             self.prefixes.match_prefix(sequence)
         elif is_unclaimed:
             self.prefixes.index_adopted_sequence(sequence)
-        if sequence.has_started:
-            sequence.mark_replay()
-        elif is_unclaimed:
-            self.queues.waiting.assign_priority(now_s, sequence, request.api_key_id)
+        if sequence.has_started or is_unclaimed:
+            self.queues.waiting.assign_priority(sequence)
         self.queues.enqueue_sequence(now_s, sequence)
         return sequence
 
@@ -108,9 +109,9 @@ class SequenceTable:
     # Cache.
 
     def admit_sequence(self, now_s: float, sequence: Sequence) -> None:
-        self.queues.waiting.remove_sequence(sequence)
+        self.queues.waiting.record_admission(sequence)
         sequence.enter_state(SequenceState.DECODE_ROUTE)
-        sequence.sequence_id = self.next_sequence_id
+        sequence.sequence_id, sequence.turn_start_s = self.next_sequence_id, now_s
         self.next_sequence_id += 1
         self.admitted[sequence.sequence_id] = sequence
         self.queues.prefilling[sequence] = now_s
@@ -125,10 +126,10 @@ class SequenceTable:
         sequence.set_prefix(())
         sequence.unpinned_token_count = sequence.fenced_length = sequence.written_length = 0
         sequence.sequence_id = sequence.committed_length = sequence.issued_length = 0
-        sequence.retained_lengths = ()
+        sequence.retained_lengths, sequence.turn_start_s = (), now_s
         sequence.enter_state(SequenceState.WAITING)
         if sequence.has_started:
-            sequence.mark_replay()
+            self.queues.waiting.assign_priority(sequence)
         self.queues.enqueue_sequence(now_s, sequence)
 
     def remove_sequence(self, now_s: float, sequence: Sequence) -> None:
@@ -142,7 +143,7 @@ class SequenceTable:
 
     def complete_handover(self, now_s: float, sequence: Sequence, length: int) -> None:
         """Give the decode route a sequence of which all its stages have `length` entries."""
-        if length < sequence.committed_length:
+        if length != sequence.committed_length:
             sequence.committed_length = sequence.issued_length = length
             self.changed_sequences.add(sequence)
         self.prefixes.publish_blocks(sequence)
@@ -202,6 +203,6 @@ class SequenceTable:
                 min((lengths.get(sequence_id, 0) for _, lengths in prompt_lengths), default=0),
             )
             if sequence.request and sequence.has_started:
-                sequence.mark_replay()
+                self.queues.waiting.assign_priority(sequence)
             self.queues.enqueue_sequence(now_s, sequence)
         self.changed_sequences.update(self.admitted.values())

@@ -30,7 +30,7 @@ from layerpool.protocol.messages import (
     StageLengths,
 )
 from layerpool.protocol.plans import Holding, Plan
-from layerpool.protocol.routes import Route, get_route_stages, is_microbatch_void
+from layerpool.protocol.routes import Lane, Route, get_route_stages, is_microbatch_void
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache.cache_set import CacheSet
 from layerpool.worker.cache.paged import CacheInUseError, PagedCache
@@ -106,7 +106,7 @@ class WorkerNode:
         self._port = port
         self._queue: dict[int, tuple[Microbatch, ByteArray]] = {}
         self._blocked_ids: set[int] = set()  # of queued microbatches
-        self._forwarded_ids: dict[Route, dict[int, int]] = {route: {} for route in Route}
+        self._forwarded_ids: dict[Lane, dict[int, int]] = {lane: {} for lane in Lane}
         self._sharing = RouteSharing()
         self._slowdown = SlowdownDetector()
         self._deferred_messages: deque[LeaderMessage] = deque()
@@ -134,15 +134,16 @@ class WorkerNode:
     def list_microbatches(self) -> list[Microbatch]:
         return [entry[0] for entry in self._queue.values()] + [job.microbatch for job in self.jobs]
 
-    def get_progress(self, route: Route) -> RouteProgress:
+    def get_progress(self, lane: Lane) -> RouteProgress:
         microbatches = self.list_microbatches()
-        oldest_id = min((m.microbatch_id for m in microbatches if m.route is route), default=None)
-        forwarded_ids = dict(self._forwarded_ids[route])
+        oldest_id = min((m.microbatch_id for m in microbatches if m.lane is lane), default=None)
+        forwarded_ids = dict(self._forwarded_ids[lane])
         return RouteProgress(oldest_id, forwarded_ids, oldest_id in self._blocked_ids)
 
     @property
     def is_prompt_route_blocked(self) -> bool:
-        return bool(self._blocked_ids) and self.get_progress(Route.PROMPT).is_blocked
+        lanes = (Lane.PROMPT, Lane.SHORT_PROMPT) if self._blocked_ids else ()
+        return any(self.get_progress(lane).is_blocked for lane in lanes)
 
     def validate_stamp(
         self, stamp: Stamp, layers: list[int], route: Route | None = None
@@ -236,7 +237,7 @@ class WorkerNode:
         self._revocations += [fence.base] if fence else []
         self._revocations.append(Revocation(plan.revocation_epoch, plan.leader_incarnation))
         self._live_sequence_ids, self._next_sequence_id, self._live_sequences = set(), 0, None
-        self._forwarded_ids = {route: {} for route in Route}
+        self._forwarded_ids = {lane: {} for lane in Lane}
 
     def _select_pending_fence(self, fence: Fence | None) -> Fence | None:
         """Return the fence that ends the last base that this worker knows, if it knows any.
@@ -439,7 +440,7 @@ class WorkerNode:
         """
         microbatch_id, layer = microbatch.microbatch_id, microbatch.next_layer
         if microbatch.is_background:
-            return True, 0, 0, microbatch_id
+            return True, 0, not microbatch.is_short, microbatch_id
         stage = epochs.find_stage(self.plans, microbatch_id, layer, microbatch.route)
         plan_count = sum(plan.first_microbatch_id <= microbatch_id for plan in self.plans)
         return False, plan_count, stage.end_layer - layer if stage else 0, microbatch_id
@@ -549,7 +550,7 @@ class WorkerNode:
         rows = [row for row in job.microbatch.rows if row.exit_layer > end_layer]
         stage = epochs.find_stage(self.plans, microbatch_id, end_layer, route) if rows else None
         if stage is None or stage.node != self.name:
-            forwarded_ids = self._forwarded_ids[route]
+            forwarded_ids = self._forwarded_ids[job.microbatch.lane]
             forwarded_ids[end_layer] = max(forwarded_ids.get(end_layer, -1), microbatch_id)
         if not rows:
             logprobs = list(job.logprobs.values())

@@ -7,13 +7,14 @@ import math
 import numpy as np
 
 from layerpool.protocol.messages import Microbatch
+from layerpool.protocol.routes import MIN_PROMPT_SHARE
 from layerpool.worker.jobs import Job
 
-MIN_PROMPT_SHARE = 0.15
 DECODE_BACKLOGS_S, DEFERRED_SHARES = (0.1, 0.3, 1.0, 1.3), (0.5, 0.15, 0.15, 0.05)
 """Deferred rows get what the decodes can afford, because the leader issues no prefill meanwhile."""
+MAX_THROTTLED_SHARE = 0.15  # of deferred rows
 BACKGROUND_SLICE_S = 0.08
-"""A cache can grow only between jobs, and a decode may have to wait for that."""
+"""Only between jobs can a short prompt overtake, or a cache grow for a waiting decode."""
 MAX_QUEUED_DECODE_S, MAX_DECODE_SLICE_S = 0.1, 0.25
 """A cutover cannot reroute a job, so a long one is sliced, and created only when it can start."""
 MAX_JOB_COUNT = 2
@@ -27,7 +28,7 @@ class RouteSharing:
         self.is_decode_owner = False  # in any live plan
         self.is_throttled = False
         self._deferred_share = 0.0  # 0 while no rows are deferred
-        self._prompt_layer_s = math.inf  # duration of one layer in the last background job
+        self._prompt_layer_s = [math.inf] * 2  # of one layer in the last such job, by `is_short`
         self._decode_layer_s = 1e-9  # the same in the last other job
 
     def get_min_thread_share(self, microbatch: Microbatch) -> float:
@@ -35,7 +36,7 @@ class RouteSharing:
             return 1.0
         share = self._deferred_share or MIN_PROMPT_SHARE
         # A job keeps its share, and a throttled one outlasts the backlog that justified it.
-        return min(share, MIN_PROMPT_SHARE) if self.is_throttled else share
+        return min(share, MAX_THROTTLED_SHARE) if self.is_throttled else share
 
     def select_end_layer(
         self, microbatch: Microbatch, stage_end_layer: int, jobs: list[Job]
@@ -47,8 +48,13 @@ class RouteSharing:
         if not microbatch.is_background:
             is_full |= job_count > 0 and layer_count * self._decode_layer_s > MAX_QUEUED_DECODE_S
             layer_count = int(MAX_DECODE_SLICE_S / self._decode_layer_s)
-        elif self.is_decode_owner or any(job.is_preemptible for job in jobs):
-            is_full, layer_count = job_count > 0, int(BACKGROUND_SLICE_S / self._prompt_layer_s)
+        elif (
+            self.is_decode_owner
+            or not microbatch.is_short
+            or any(job.is_preemptible for job in jobs)
+        ):
+            layer_s = self._prompt_layer_s[microbatch.is_short]
+            is_full, layer_count = job_count > 0, int(BACKGROUND_SLICE_S / layer_s)
         if is_full:
             return None
         return min(microbatch.next_layer + max(layer_count, 1), stage_end_layer)
@@ -57,7 +63,7 @@ class RouteSharing:
         """`backlog_s` is the time that the queued decodes will take."""
         layer_s = max(sum(job.layer_durations_s), 1e-9) / len(job.layers)
         if job.microbatch.is_background:
-            self._prompt_layer_s = layer_s
+            self._prompt_layer_s[job.microbatch.is_short] = layer_s
         else:
             self._decode_layer_s = layer_s
         self._deferred_share = 0.0

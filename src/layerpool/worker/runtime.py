@@ -18,7 +18,7 @@ from layerpool.protocol.messages import (
     WeightSources,
     WorkerReport,
 )
-from layerpool.protocol.routes import Route, get_route_stages
+from layerpool.protocol.routes import Lane, Route, get_route_stages
 from layerpool.settings import Address, WorkerLimits, WorkerSettings
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
@@ -181,7 +181,7 @@ class WorkerRuntime:
             samples=samples,
             assignment_serial=serial,
             catch_up_serial=self._follower.get_catch_up_serial(serial),
-            progress=tuple(map(node.get_progress, Route)),
+            progress=tuple(map(node.get_progress, Lane)),
             compute_duration_s=get_time_s() - self._progress_s if node.jobs else 0.0,
             freed_sequence_count=node.freed_sequence_count,
             failure_domain=self._failure_domain,
