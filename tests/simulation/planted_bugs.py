@@ -71,8 +71,8 @@ def keep_uncommitted_cache(monkeypatch):
 
 
 def trust_rows_in_flight(monkeypatch):
-    condition = "self.written_length > self.committed_length"
-    replace_source(monkeypatch, Sequence, "get_fenced_cache", condition, "False")
+    condition = "self.written_length <= self.committed_length"
+    replace_source(monkeypatch, Sequence, "get_fenced_cache", condition, "True")
 
 
 def skip_missed_fences(monkeypatch):

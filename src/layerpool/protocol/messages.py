@@ -137,11 +137,14 @@ class TrustedCache(Record, frozen=True):
     sequence_id: int
     committed_length: int
     retained_lengths: RetainedLengths
+    # Up to this length, a worker also keeps the entries that it kept at its previous fence.
+    max_fenced_length: int = 0
 
     @property
     def max_length(self) -> int:
-        """The largest `get_length` of any layer."""
-        return max([self.committed_length, *(length for _, length in self.retained_lengths)])
+        """The most entries that any layer keeps."""
+        lengths = (length for _, length in self.retained_lengths)
+        return max(self.committed_length, self.max_fenced_length, *lengths)
 
     def get_length(self, layer: int) -> int:
         retained = next((length for end, length in self.retained_lengths if layer < end), 0)

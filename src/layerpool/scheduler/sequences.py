@@ -190,11 +190,12 @@ class Sequence:
 
     def get_fenced_cache(self, layer_count: int) -> TrustedCache:
         """Return what this leader's fence keeps: every entry, if all issued rows are committed."""
-        cache = self.trusted_cache
-        if self.request is None or self.is_decoding or self.written_length > self.committed_length:
+        cache, length = self.trusted_cache, self.length - self.prefix_length
+        if self.request is None or self.is_decoding:
             return cache
-        lengths = ((layer_count, self.length - self.prefix_length),)
-        return TrustedCache(self.sequence_id, cache.committed_length, lengths)
+        is_committed = self.written_length <= self.committed_length
+        lengths = ((layer_count, length),) if is_committed else cache.retained_lengths
+        return TrustedCache(self.sequence_id, cache.committed_length, lengths, length)
 
     def enter_state(self, state: SequenceState) -> None:
         if state is not self.state and (self.state, state) not in SEQUENCE_TRANSITIONS:

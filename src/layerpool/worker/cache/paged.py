@@ -32,6 +32,7 @@ class LayerCache:
     memory: CacheMemory
     entries: ByteArray  # [slot, entry_bytes]; replaced when the memory is resized
     lengths: IndexArray  # by sequence index: the contiguous prefix that is present
+    fenced_lengths: IndexArray  # the part of it that the last fence kept, and nothing replaces
     # By sequence index: the sorted positions `[start, end)` that arrived ahead of that prefix.
     detached_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
     is_corrupt: bool = False  # a job found the layer's weights changed, and so no job may pass it
@@ -129,7 +130,7 @@ class PagedCache:
         )
         memory.set_huge_pages(self.uses_huge_pages)
         lengths = np.zeros(len(self._block_counts), np.int64)
-        self.layers[layer] = LayerCache(memory, self._get_entries(memory), lengths)
+        self.layers[layer] = LayerCache(memory, self._get_entries(memory), lengths, lengths.copy())
 
     def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, or -1 if it is not registered."""
@@ -207,7 +208,7 @@ class PagedCache:
             self._free_last_blocks(index, 0)
             heapq.heappush(self._free_indexes, index)
         for layer_cache in self.layers.values():
-            layer_cache.lengths[indexes] = 0
+            layer_cache.lengths[indexes] = layer_cache.fenced_lengths[indexes] = 0
             for index in indexes if layer_cache.detached_ranges else ():
                 layer_cache.detached_ranges.pop(index, None)
         return indexes
@@ -233,7 +234,8 @@ class PagedCache:
         self._free_last_blocks(index, block_count)
         max_length = block_count * BLOCK_TOKEN_COUNT
         for layer_cache in self.layers.values():
-            layer_cache.lengths[index] = min(layer_cache.lengths[index], max_length)
+            for lengths in (layer_cache.lengths, layer_cache.fenced_lengths):
+                lengths[index] = min(lengths[index], max_length)
             ranges = layer_cache.detached_ranges.pop(index, ())
             if kept := [(s, min(end, max_length)) for s, end in ranges if s < max_length]:
                 layer_cache.detached_ranges[index] = kept
@@ -244,9 +246,12 @@ class PagedCache:
         trusted = [entry for entry in trusted if entry.sequence_id in self.indexes]
         self.release_sequences(self.indexes.keys() - {entry.sequence_id for entry in trusted})
         indexes = self.get_indexes(entry.sequence_id for entry in trusted)
+        max_fenced_lengths = np.array([entry.max_fenced_length for entry in trusted], np.int64)
         for layer, layer_cache in self.layers.items():
             limits = np.array([entry.get_length(layer) for entry in trusted], np.int64)
-            layer_cache.lengths[indexes] = np.minimum(layer_cache.lengths[indexes], limits)
+            fenced_lengths = np.minimum(layer_cache.fenced_lengths[indexes], max_fenced_lengths)
+            lengths = np.minimum(layer_cache.lengths[indexes], np.maximum(limits, fenced_lengths))
+            layer_cache.lengths[indexes] = layer_cache.fenced_lengths[indexes] = lengths
             layer_cache.detached_ranges.clear()
         for entry in trusted:  # a new leader does not count the blocks of uncommitted entries
             self.truncate_extent(entry.sequence_id, entry.max_length)
@@ -362,6 +367,7 @@ class PagedCache:
         self._block_counts = np.pad(self._block_counts, (0, row_count))
         for layer_cache in self.layers.values():
             layer_cache.lengths = np.pad(layer_cache.lengths, (0, row_count))
+            layer_cache.fenced_lengths = np.pad(layer_cache.fenced_lengths, (0, row_count))
         self._resize_block_tables(self._block_tables.shape[1])
 
     def _resize_block_tables(self, column_count: int) -> None:
