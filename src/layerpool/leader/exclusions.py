@@ -68,6 +68,8 @@ class ExclusionPolicy:
         links = set(links).difference(members.cut_links)
         if (test := self._copy_test) and test.is_finished(now_s):
             self._copy_test, self._next_copy_test_s = None, now_s + BACKGROUND_TEST_INTERVAL_S
+            if test.has_busy_subject():
+                return
             self._detours.record_test(now_s, test)
             results = test.describe_links(members.connected)
             members.cut_links.update((link, error) for link, error in results.items() if error)
