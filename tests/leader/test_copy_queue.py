@@ -59,7 +59,7 @@ def test_stalled_copy_continues_and_holds_no_other_back():
     assert pool.list_running_copies([1], [0]) == [("other", 1), ("third", 0)]
 
 
-def test_recovery_copies_only_the_cache_of_its_target():
+def test_other_copies_leave_the_links_of_a_recovery_alone():
     pool = ThreeMembers()
     assert pool.list_running_copies([1, 2], [0], TARGET, Situation.RECOVERING) == [("other", 2)]
 

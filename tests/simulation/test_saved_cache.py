@@ -4,7 +4,8 @@ import pytest
 
 from layerpool.leader import returned_cache
 from layerpool.protocol.measurements import LayerCost
-from tests.simulation import machines, test_planned_moves
+from layerpool.worker.memory import OWNED_EVICTION_DELAY_S
+from tests.simulation import test_planned_moves
 from tests.simulation.__main__ import create_pool, run_pool
 from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES
 from tests.simulation.test_cut_links import cut_links, list_owners
@@ -23,7 +24,7 @@ def start_streams(pool):
 
 def start_costly_pool(start_pool, worker_count):
     pool = start_pool([60] * worker_count, standby_mode="off")
-    pool.layer_cost = LayerCost(0.2, 0.01, 0.0)
+    pool.layer_cost = LayerCost(0.12, 0.006, 0.0)
     return pool, pool.leaders[0].controller
 
 
@@ -31,14 +32,14 @@ def count_committed_entries(controller):
     return sum(sequence.committed_length for sequence in controller.scheduler.admitted.values())
 
 
-@pytest.mark.parametrize("has_slow_links", [False, True])
-def test_lowered_limit_takes_weights_and_no_cache(start_pool, monkeypatch, has_slow_links):
-    """With slow links, no other node has the weights before the worker must be below its limit."""
-    if has_slow_links:
-        monkeypatch.setattr(machines, "LINK_BYTES_PER_S", LAYER_BYTES)
+@pytest.mark.parametrize("has_slow_disks", [False, True])
+def test_lowered_limit_takes_weights_and_no_cache(start_pool, has_slow_disks):
+    """A slow disk's read ends only after the worker has had to get below its limit."""
     pool, controller = start_costly_pool(start_pool, 2)
     clients = start_streams(pool)
     worker = max(pool.workers, key=lambda machine: len(machine.node.decode_layers))
+    for machine in pool.workers if has_slow_disks else ():
+        machine.disk.read_bytes_per_s = LAYER_BYTES / (OWNED_EVICTION_DELAY_S + 1)
     cache_bytes = (controller.scheduler.demand.used_token_count + 200) * ENTRY_BYTES
     worker.memory_bytes = len(worker.node.decode_layers) * cache_bytes
     worker.apply_limits()
@@ -46,7 +47,7 @@ def test_lowered_limit_takes_weights_and_no_cache(start_pool, monkeypatch, has_s
     computed_count = controller.scheduler.committed_token_count
     remaining_count = sum(MAX_TOKENS - client.token_count for client in clients)
     pool.wait_until(lambda: all(client.is_done for client in clients), 200)
-    assert bool(pool.counts["eviction"]) == has_slow_links
+    assert bool(pool.counts["eviction"]) == has_slow_disks
     assert controller.scheduler.preemption_count == 0
     assert controller.scheduler.committed_token_count - computed_count < remaining_count + 50
 

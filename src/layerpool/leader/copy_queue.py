@@ -46,7 +46,7 @@ class CopyQueue:
 
     def update_queue(self, now_s: float, moves: list[Move], is_recovering: bool) -> None:
         """Select the copies that run. Each destination's `moves` are in its order of transfers."""
-        nodes, previous = self._views.nodes, self._running
+        nodes, previous = self._views.all_nodes, self._running
         self.deferred_layers, self._running = defaultdict(set), {}
         previous_sources, self.standby_sources = self.standby_sources, defaultdict(dict)
         moves = [move for move in moves if self._is_queued(move)]
@@ -63,22 +63,16 @@ class CopyQueue:
             standbys = self._sort_standbys(move, holders, writers)
             return sorted(standbys, key=lambda name: name != present), writers
 
-        if is_recovering:  # all streams wait for the last of the target's copies
-            has_target = any(map(_is_required, moves))
-            for move in moves:
-                if has_target and not _is_required(move):
-                    self.deferred_layers[move.destination].add(move.layer)
-                elif standbys := list_sources(move)[0]:
-                    self.standby_sources[move.destination][move.layer] = standbys[0]
-            return
         senders: set[str] = set()
         receivers: set[str] = set()
-        for move in self._sort_moves(moves, warm_layers, previous):
+        for move in self._sort_moves(moves, warm_layers, previous, is_recovering):
             name, layer = move.destination.name, move.layer
             standbys, writers = list_sources(move)
             sources = standbys + writers
             source = next((source for source in sources if source not in senders), None)
-            if name in receivers or (sources and source is None):
+            if is_recovering and _is_required(move):  # all streams wait for the last of these
+                source = source or next(iter(sources), None)
+            elif name in receivers or (sources and source is None):
                 self.deferred_layers[move.destination].add(layer)
                 continue
             if source in standbys:
@@ -92,7 +86,7 @@ class CopyQueue:
 
     def _sort_standbys(self, move: Move, holders: list[str], writers: list[str]) -> list[str]:
         """Omit those on a slower path than an owner. One without decode steps delays no token."""
-        nodes, decode_owners = self._views.nodes, {stage.node for stage in self._epochs.stages}
+        nodes, decode_owners = self._views.all_nodes, {stage.node for stage in self._epochs.stages}
         destination = nodes[move.destination.name]
 
         def get_path_quality(name: str) -> tuple[float, bool]:
@@ -112,9 +106,10 @@ class CopyQueue:
         moves: list[Move],
         warm_layers: dict[str, frozenset[int]],
         running: dict[Move, _Progress],
+        is_recovering: bool,
     ) -> list[Move]:
         """A cache that only leaving nodes have goes first, since its loss would cause a replay."""
-        nodes = self._views.nodes
+        nodes = self._views.all_nodes
         safe_layers = set(chain(*(v for k, v in warm_layers.items() if not nodes[k].is_leaving)))
 
         counts: Counter[Member] = Counter()
@@ -122,7 +117,8 @@ class CopyQueue:
         for move in moves:
             counts[move.destination] += 1
             ranks[move] = (
-                move.layer in safe_layers or not _is_required(move),
+                (move.layer in safe_layers and not is_recovering) or not _is_required(move),
+                move.layer in safe_layers,
                 not any(
                     h.is_urgent for h in move.destination.holdings or () if h.layer == move.layer
                 ),

@@ -45,7 +45,7 @@ class PlannerAdapter:
         self._views.update_views(now_s, healthy, needs_recovery)
         is_unsettled = len(epochs.live_plans) > 1 and not needs_recovery
         view = PipelineView(
-            nodes=self._views.nodes | self._views.stopped_nodes,
+            nodes=self._views.all_nodes,
             stages=epochs.stages,
             needs_recovery=needs_recovery,
             pinned_holdings={

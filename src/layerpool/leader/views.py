@@ -48,6 +48,10 @@ class ViewTable:
         self._typical_link_rate = 0.0
         self._committed_counts: deque[tuple[float, int]] = deque()
 
+    @property
+    def all_nodes(self) -> dict[str, NodeView]:
+        return self.nodes | self.stopped_nodes
+
     def update_views(self, now_s: float, healthy: dict[str, Member], needs_recovery: bool) -> None:
         recent_count = self._count_recent_entries(now_s)
         stopped = {member.name: member for member in self.stopped_owners if needs_recovery}
@@ -73,7 +77,7 @@ class ViewTable:
         self.remote_copy_rates = divide_uplinks(healthy, self.nodes, needs_recovery)
 
     def get_link_rate(self, member: Member) -> float:
-        view = self.nodes.get(member.name) or self.stopped_nodes.get(member.name)
+        view = self._find_view(member.name)
         return view.link_bytes_per_s if view else 0.0
 
     def get_backlog(self, name: str, layer: int) -> int:
@@ -83,7 +87,7 @@ class ViewTable:
         return self.get_node_warm_layers(member.name)
 
     def get_node_warm_layers(self, name: str) -> frozenset[int]:
-        backlogs = view.cache_backlogs if (view := self.nodes.get(name)) else {}
+        backlogs = view.cache_backlogs if (view := self._find_view(name)) else {}
         demand = self._scheduler.demand
         limit = get_warm_backlog_limit(demand.used_token_count, demand.running_count)
         return frozenset(layer for layer, backlog in backlogs.items() if backlog <= limit)
@@ -91,7 +95,7 @@ class ViewTable:
     def count_lost_entries(self) -> int:
         """Return the most entries that the best copy of a layer lacked at the last decision."""
         backlogs = [self._scheduler.demand.used_token_count] * self._layer_count
-        for view in (self.nodes | self.stopped_nodes).values():
+        for view in self.all_nodes.values():
             for layer, backlog in view.cache_backlogs.items():
                 backlogs[layer] = min(backlogs[layer], backlog)
         return max(backlogs)
@@ -102,6 +106,9 @@ class ViewTable:
     def list_pinned_files(self, member: Member) -> list[int]:
         """Return the `missing_layers` whose files `member` keeps on its disk for the pipeline."""
         return [i for i in sorted(self.missing_layers) if self._find_file_holder(i) == member.name]
+
+    def _find_view(self, name: str) -> NodeView | None:
+        return self.nodes.get(name) or self.stopped_nodes.get(name)
 
     def _find_file_holder(self, layer: int) -> str | None:
         holders = [view for view in self.nodes.values() if layer in view.disk_layers]

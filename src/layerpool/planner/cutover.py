@@ -119,7 +119,7 @@ def _claim_recovery(target: Target, running: Claim) -> tuple[Claim, list[Claim]]
         claim = replace(
             claim, min_capacity=min(snapshot.count_capacity(plan), snapshot.token_count)
         )
-        sources = Claim(empty_mask, find_copy_sources(snapshot, plan), is_urgent=True)
+        sources = Claim(empty_mask, find_copy_sources(snapshot, claim.has_cache), is_urgent=True)
         return claim, [sources, only_copies, claim, kept]
     # The lost owners may return, so a replay does not evict anything at first.
     is_waiting = not target.routes.decode or (

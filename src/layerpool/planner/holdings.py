@@ -12,6 +12,7 @@ from layerpool.planner.interface import Holdings
 from layerpool.planner.memory import count_cache_capacity, get_holding_bytes
 from layerpool.planner.replicas import Standbys, create_standby_masks, find_standby_nodes
 from layerpool.planner.snapshot import READ_RATIO, Snapshot
+from layerpool.planner.waits import find_copy_sources
 from layerpool.protocol.plans import Holding
 
 LOST_RANGE_DISTANCE = 4  # between layers that are expected to lose their caches together
@@ -89,20 +90,24 @@ def claim_replicas(
     # Started copies go first, and then the last layers, whose loss makes a replay longest.
     layer_count = empty_mask.shape[1]
     copy_ranks = -1.0 * (np.arange(layer_count) + layer_count * (is_partial | snapshot.is_cached))
+    masks = create_standby_masks(snapshot, standbys)
     # If the lost owners return, these copies and theirs end the replay.
     is_surviving = snapshot.create_mask(node.surviving_layers for node in snapshot.nodes)
     surviving = [
-        Claim(empty_mask, is_surviving),
+        Claim(empty_mask, is_surviving, is_urgent=True),
         Claim(is_surviving & snapshot.is_loaded, empty_mask),
     ]
-    if snapshot.view.needs_recovery and snapshot.view.stages:  # only the target uses the links
+    if snapshot.view.needs_recovery and snapshot.view.stages:
         yield from (target, surviving[0])
         yield Claim(empty_mask, snapshot.select_second_copies(0.5 * ~target.has_cache))
         yield Claim(empty_mask, snapshot.is_cached)
         yield Claim(empty_mask, is_partial, ranks=snapshot.backlogs)
+        if snapshot.standby_mode == "warm" and find_copy_sources(snapshot, target.has_cache).any():
+            # The other links are idle while the streams wait for those copies.
+            is_single = (snapshot.is_cached | is_partial)[snapshot.is_usable].sum(axis=0) < 2
+            yield Claim(empty_mask, masks[0] & is_single, ranks=copy_ranks)
         yield Claim(snapshot.is_loaded, empty_mask)
         return
-    masks = create_standby_masks(snapshot, standbys)
     second, is_standby_node = masks[0], find_standby_nodes(snapshot)[:, None]
     if snapshot.standby_mode != "warm":
         yield from (target, *surviving)

@@ -72,7 +72,9 @@ class PlanScorer:
             snapshot.backlogs - WARM_BACKLOG_PER_SEQUENCE / 2 * view.demand.running_count, 0
         )
         lags_s = lags * snapshot.is_cached * model.manifest.cache_bytes_per_token / rates
-        losses = snapshot.backlogs / max(view.demand.used_token_count, 1) * ~snapshot.is_cached
+        losses = snapshot.backlogs / max(view.demand.used_token_count, 1)
+        if not (view.needs_recovery and view.demand.replay_token_count):
+            losses *= ~snapshot.is_cached  # a warm copy then lacks only the last few tokens
         is_leaving_receiver = snapshot.is_leaving[:, None] & ~is_running
         # A leaving node that is not drained gets layers only if the pipeline could not serve.
         receiver_price = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PRICE

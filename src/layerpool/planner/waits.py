@@ -19,15 +19,15 @@ def predict_replay_s(snapshot: Snapshot, token_count: float, layer_count: int) -
     return REPLAY_OVERHEAD_RATIO * token_count * layer_ratio / tokens_per_s
 
 
-def find_copy_sources(snapshot: Snapshot, plan: IntArray) -> BoolArray:
-    """Return the warm caches of the running owners that the decode owners of `plan` lack.
+def find_copy_sources(snapshot: Snapshot, is_decode: BoolArray) -> BoolArray:
+    """Return the warm caches of the running owners that the nodes of `is_decode` lack.
 
     An owner without the weights writes no entries, so its copies can become complete.
     """
     is_source = snapshot.get_owner_masks(snapshot.plan)[0] & snapshot.is_cached
     final_backlogs = np.where(is_source & ~snapshot.is_loaded, snapshot.backlogs, np.inf).min(0)
     is_incomplete = ~snapshot.is_cached | (snapshot.backlogs > final_backlogs)
-    is_missing = (snapshot.get_owner_masks(plan)[0] & is_incomplete & ~is_source).any(axis=0)
+    is_missing = (is_decode & is_incomplete & ~is_source).any(axis=0)
     is_missing[: snapshot.lost_end_layer] = False  # a replay recomputes those layers anyway
     sources: BoolArray = is_source & is_missing
     return sources
@@ -38,7 +38,7 @@ def predict_transfer_s(snapshot: Snapshot, plan: IntArray) -> float:
     is_decode, is_prompt = snapshot.get_owner_masks(plan)
     cache_bytes = snapshot.missing_cache_bytes * is_decode
     weight_bytes = snapshot.missing_weight_bytes * (is_decode | is_prompt)
-    sent_bytes = find_copy_sources(snapshot, plan) @ cache_bytes.sum(axis=0)
+    sent_bytes = find_copy_sources(snapshot, is_decode) @ cache_bytes.sum(axis=0)
     link_s = np.array([sent_bytes, (cache_bytes + weight_bytes).sum(axis=1)]) / snapshot.copy_rates
     is_read = (is_decode | is_prompt) & snapshot.is_stored & ~snapshot.is_loaded
     return float(max(link_s.max(), (snapshot.read_s * is_read).sum(axis=1).max()))
@@ -47,7 +47,8 @@ def predict_transfer_s(snapshot: Snapshot, plan: IntArray) -> float:
 def awaits_copies(target: Target) -> bool:
     """Whether a recovery's target gets its cache sooner by copies than by a replay."""
     snapshot, plan = target.snapshot, target.plan
-    layers = np.flatnonzero(find_copy_sources(snapshot, plan).any(axis=0))
+    is_source = find_copy_sources(snapshot, snapshot.get_owner_masks(plan)[0])
+    layers = np.flatnonzero(is_source.any(axis=0))
     parameters = snapshot.model.parameters
     if not layers.size or (plan < 0).any() or target.idle_s > parameters.stall_timeout_s:
         return False
