@@ -58,7 +58,8 @@ async def read_streams(url, keys, connection_count, token_count):
         await asyncio.gather(*map(read_stream, range(connection_count)))
 
 
-def run_client(*arguments):
+def run_client(has_started, *arguments):
+    has_started.set()
     uvloop.run(read_streams(*arguments))
 
 
@@ -113,16 +114,19 @@ async def measure(directory, connection_count, tokens_per_s, scheme):
         connection_count,
         token_count,
     )
-    client = multiprocessing.get_context("spawn").Process(target=run_client, args=arguments)
+    context = multiprocessing.get_context("spawn")
+    has_client_started = context.Event()
+    client = context.Process(target=run_client, args=(has_client_started, *arguments))
     client.start()
-    await wait_until(lambda: backend.streams)
-    poll_times_s = [time.monotonic()]
+    await wait_until(has_client_started.is_set)
+    poll_times_s, start_cpu_time_s = [time.monotonic()], time.process_time()
     while len(backend.streams) < connection_count and client.is_alive():
         await asyncio.sleep(0.01)
         poll_times_s.append(time.monotonic())
     delay_s = max((end - start for start, end in itertools.pairwise(poll_times_s)), default=0)
     print(
         f"admitted {connection_count} requests in {poll_times_s[-1] - poll_times_s[0]:.1f} s;",
+        f"gateway {time.process_time() - start_cpu_time_s:.1f} s of CPU time;",
         f"delay {1e3 * delay_s:.0f} ms at most",
     )
 

@@ -2,6 +2,7 @@
 
 import asyncio
 
+import aiohttp
 import pytest
 from aiohttp import web
 
@@ -133,3 +134,18 @@ async def test_background_request_with_a_body_runs_after_an_immediate_crash(star
     await first.kill()
     second = await start_gateway()
     await wait_until(lambda: second.backend.streams)
+
+
+@pytest.mark.parametrize("fields", BACKGROUND_FIELDS)
+async def test_background_request_gets_no_body_without_its_stored_confirmation(
+    gateway, client, monkeypatch, fields
+):
+    monkeypatch.setattr("layerpool.gateway.requests.readers.CALL_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(Generation, "confirm_id", lambda generation: None)
+    async with client.post_response(gateway, **fields) as response:
+        if fields.get("stream"):
+            [event] = await read_events(response)
+            assert event["code"] == "store_unavailable"
+        else:
+            with pytest.raises(aiohttp.ClientPayloadError):
+                await response.read()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -51,7 +52,7 @@ def count_limited_tokens(usage: Usage) -> int:
 
 
 def _add_usage(usage: Usage, increments: list[int]) -> Usage:
-    return Usage(*(max(x + y, 0) for x, y in zip(astuple(usage), increments, strict=True)))
+    return Usage(*[x if x > 0 else 0 for x in map(operator.add, astuple(usage), increments)])
 
 
 class Accounts:
@@ -102,7 +103,7 @@ class Accounts:
         is_refundable = state.charged_day_index in self.days and not is_deferred
         minimum = state.settled_usage if is_refundable else state.charged_usage
         counts = map(max, astuple(request.compute_usage()), astuple(minimum))
-        changes = [x - y for x, y in zip(counts, astuple(state.charged_usage), strict=True)]
+        changes = list(map(operator.sub, counts, astuple(state.charged_usage)))
         if not any(changes):
             return {}
         increases, refunds = [max(x, 0) for x in changes], [min(x, 0) for x in changes]

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
+from collections import deque
 from collections.abc import Callable, Mapping
 
 import msgspec
@@ -68,7 +69,7 @@ class Committer:
         self._create_head = create_head
         self._handle_result = handle_result
         self._has_work = asyncio.Event()
-        self._waiters: list[tuple[int, asyncio.Future[None]]] = []  # with a position in the log
+        self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()  # by position in the log
 
     def start_commit(self) -> None:
         if self._log:
@@ -123,13 +124,11 @@ class Committer:
         await asyncio.sleep(RETRY_DELAY_S)
 
     def _wake_waiters(self) -> None:
-        waiters, self._waiters = self._waiters, []
-        for position, waiter in waiters:
-            if waiter.done():
+        waiters, error = self._waiters, self.error
+        while waiters and (error is not None or waiters[0][0] <= self._log.committed_count):
+            if (waiter := waiters.popleft()[1]).done():
                 continue
-            if self.error is not None:
-                waiter.set_exception(StoreUnavailableError(self.error))
-            elif position <= self._log.committed_count:
+            if error is None:
                 waiter.set_result(None)
             else:
-                self._waiters.append((position, waiter))
+                waiter.set_exception(StoreUnavailableError(error))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 from datetime import UTC, datetime
 
@@ -103,6 +104,7 @@ def format_day(day_index: int) -> str:
     return datetime.fromtimestamp(day_index * DAY_S, UTC).date().isoformat()
 
 
+@functools.lru_cache
 def get_daily_usage_prefix(day_index: int) -> str:
     return f"{DAILY_USAGE_PREFIX}{format_day(day_index)}/"
 

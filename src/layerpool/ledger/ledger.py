@@ -277,8 +277,9 @@ class RequestLedger:
         if self._raise_grants(request) or needs_update or has_cached_tokens or is_due:
             self._save_request(request)
         elif request.state != request.logged_state:
-            self.writer.unsaved[request] = None
-            self._index_request(request)
+            self.writer.schedule_save(request)
+            if not previous.token_count:  # it may have left the queue
+                self._index_request(request)
         if request.state.phase is not previous.phase:
             self._assign_slots(previous.key_id)
 
@@ -494,6 +495,6 @@ class RequestLedger:
             if request.used_s > oldest_s or request.pending_save_count:
                 break
             del self._idle[request]
-            self.writer.unsaved.pop(request, None)
+            self.writer.cancel_save(request)
             if self.requests.get(request.request_id) is request:
                 del self.requests[request.request_id]

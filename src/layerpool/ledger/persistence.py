@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
@@ -48,12 +50,22 @@ class RequestWriter:
         self.is_store_failing = False
         self.outboxes: defaultdict[str, _Outbox] = defaultdict(_Outbox)  # by gateway id
         self.unsaved: dict[Request, None] = {}  # with tokens that `log` lacks, oldest first
+        self._watched: dict[Request, None] = {}  # those of `unsaved` whose clients wait for a save
         self._accounts = accounts
         self._clock = clock
 
+    def schedule_save(self, request: Request) -> None:
+        self.unsaved[request] = None
+        if request.watcher_ids:
+            self._watched[request] = None
+
+    def cancel_save(self, request: Request) -> None:
+        self.unsaved.pop(request, None)
+        self._watched.pop(request, None)
+
     def save_request(self, request: Request, record_parts: Page | None = None) -> int:
         """Log the request's state with its key's usage, and return the bytes of the writes."""
-        self.unsaved.pop(request, None)
+        self.cancel_save(request)
         writes = Page(record_parts or {})
         if request.has_full_tail:
             state = request.state
@@ -82,14 +94,13 @@ class RequestWriter:
         """Save the requests that are due, within the rates of `elapsed_s`."""
         if self.is_store_failing or len(self.log) > MAX_PERIODIC_LOG_LENGTH:
             return
-        free_bytes, free_count = MAX_WATCHED_BYTES_PER_S * elapsed_s, MAX_SAVES_PER_S * elapsed_s
+        free_bytes = MAX_WATCHED_BYTES_PER_S * elapsed_s
+        while self._watched and free_bytes > 0:
+            free_bytes -= self.save_request(next(iter(self._watched)))
         due_s = self._clock.uptime_s - SAVE_INTERVAL_S
-        for request in list(self.unsaved):
-            if request.watcher_ids and free_bytes > 0:
-                free_bytes -= self.save_request(request)
-            elif free_count > 0 and request.used_s <= due_s:
-                self.save_request(request)
-                free_count -= 1
+        due_requests = (request for request in self.unsaved if request.used_s <= due_s)
+        for request in list(islice(due_requests, math.ceil(MAX_SAVES_PER_S * elapsed_s))):
+            self.save_request(request)
 
     def publish_unstored_grants(self, request: Request) -> None:
         state = request.state

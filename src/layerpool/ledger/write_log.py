@@ -17,10 +17,11 @@ class Transaction:
 
     writes: Page = field(default_factory=dict)
     handle_commit: Callable[[], None] | None = None
+    size_bytes: int = field(init=False)
 
-    @property
-    def size_bytes(self) -> int:
-        return sum(len(key) + len(value or b"") for key, value in self.writes.items())
+    def __post_init__(self) -> None:
+        values = filter(None, self.writes.values())
+        self.size_bytes = sum(map(len, self.writes)) + sum(map(len, values))
 
 
 class WriteLog:
@@ -48,7 +49,7 @@ class WriteLog:
         size_bytes = transaction_count = 0
         for transaction in self._transactions:
             size_bytes += transaction.size_bytes
-            operation_count = len(writes) + len(transaction.writes.keys() - writes.keys())
+            operation_count = len(writes) + sum(key not in writes for key in transaction.writes)
             if writes and (size_bytes > max_bytes or operation_count > MAX_BATCH_OPERATION_COUNT):
                 break
             writes |= transaction.writes

@@ -92,11 +92,11 @@ async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerato
         event_count += len(events)
         return encode_pieces([p for n, event in numbered_events for p in _encode_event(event, n)])
 
-    if generation.is_id_pending:
-        await wait_for_stored_id(generation)
-    async for data in encode_events(builder.create_opening_events()):
-        yield data
     try:
+        if generation.is_id_pending:
+            await wait_for_stored_id(generation)
+        async for data in encode_events(builder.create_opening_events()):
+            yield data
         async for tokens in read_tokens(generation):
             async for data in encode_events([e for t in tokens for e in builder.add_token(t)]):
                 yield data

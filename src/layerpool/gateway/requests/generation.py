@@ -159,6 +159,11 @@ class Generation:
         """A measure of its memory: the tokens of the prompt and output, and log probabilities."""
         return self._record_value_count + len(self.output.token_ids) * self._values_per_token
 
+    def has_computed_since(self, time_s: float) -> bool:
+        """Whether it has progressed, and its stream is still open on the same pipeline."""
+        stream = self._stream
+        return bool(stream and self.progress_s > time_s and stream.pipeline_id == self._pipeline_id)
+
     # Commands of the registry and of readers.
 
     def begin_admission(self, serial: int) -> None:

@@ -63,15 +63,17 @@ async def read_tokens(
 
 
 async def wait_for_stored_id(generation: Generation) -> None:
-    """Call this between the status line and the body: a request with a body must not be closed.
+    """Call this between the status line and the body, or raise `ApiError`.
 
-    Without the ledger, the body follows anyway. The next read then confirms the id.
+    A request whose client has a body must not be closed after the loss of this gateway.
     """
     generation.confirm_id()
-    with contextlib.suppress(TimeoutError):
+    try:
         async with asyncio.timeout(CALL_TIMEOUT_S):
-            while generation.is_id_pending and generation.error is None:
-                await generation.wait_for_change()
+            await _wait_for_choices([generation], lambda choice: not choice.is_id_pending)
+    except TimeoutError:
+        message = f"the start of {generation.request_id} was not saved within {CALL_TIMEOUT_S:g} s"
+        raise ApiError(503, "store_unavailable", f"{message}; resume, poll or delete it") from None
 
 
 async def wait_for_stored_end(choices: list[Generation], needs_usage: bool) -> None:

@@ -55,6 +55,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
 
 SUPERVISION_INTERVAL_S = 0.5
+FULL_SUPERVISION_INTERVAL_S = 4.0  # also of the generations that a leader computes
 SUPERVISION_BATCH_SIZE = 256  # generations between yields to the event loop
 MIN_FREEZE_S = 2.0  # a reconnecting client leaves a stream that is silent for slightly longer
 OPTIONAL_READ_TIMEOUT_S = 1.0  # for a request that can resume from memory
@@ -421,12 +422,22 @@ class GenerationRegistry:
             self.table.remove_generation(generation.request_id)
 
     async def _supervise_generations(self) -> None:
+        full_interval_s = min(FULL_SUPERVISION_INTERVAL_S, self._retention.activity_interval_s)
+        full_due_s = get_time_s()
         while True:
             await asyncio.sleep(SUPERVISION_INTERVAL_S)
             self._detect_freeze()
+            now_s, active = get_time_s(), self.table.active
             if self._backend.is_ready():
-                self._ready_s = get_time_s()
-            for index, request_id in enumerate(list(self.table.active), 1):
+                self._ready_s = now_s
+            if now_s >= full_due_s or any(
+                map(self._api_keys.is_revoked, self.table.list_key_ids())
+            ):
+                request_ids, full_due_s = list(active), now_s + full_interval_s
+            else:
+                oldest_s = now_s - self._stall_timeout_s
+                request_ids = [k for k, x in active.items() if not x.has_computed_since(oldest_s)]
+            for index, request_id in enumerate(request_ids, 1):
                 if generation := self.table.active.get(request_id):
                     self._supervise_generation(generation)
                 if index % SUPERVISION_BATCH_SIZE == 0:

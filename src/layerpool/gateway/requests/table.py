@@ -36,6 +36,10 @@ class GenerationTable:
     def list_generations(self) -> list[Generation]:
         return [*self.active.values(), *(generation for generation, _, _ in self._idle.values())]
 
+    def list_key_ids(self) -> list[str]:
+        """Return the keys that have an active generation."""
+        return [key_id for key_id, count in self._key_value_counts.items() if count]
+
     def activate_generation(self, generation: Generation) -> None:
         """Also call this now and then for an active one, to count its new tokens."""
         request_id, value_count = generation.request_id, generation.value_count
