@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerpool.leader.exclusions import ExclusionPolicy
+from layerpool.leader.exclusions import FULL_LINK_DIAGNOSIS_DURATION_S, ExclusionPolicy
 from layerpool.leader.members import Liveness, Member, MemberTable
 from layerpool.protocol.messages import PeerTestResult
 from layerpool.protocol.plans import Holding
@@ -31,7 +31,7 @@ class ScriptedPipeline:
                 "is_stopped": False,
                 "memory_fault_count": 0,
                 "sleep_s": 0.0,
-                "transfers": [],
+                "is_link_full": False,
                 "sent_microbatch_counts": {},
                 "received_microbatch_counts": {},
             }
@@ -263,3 +263,28 @@ def test_replica_counts_as_evicted_until_a_report_follows_its_eviction():
     assert member.evicted_layers == {1, 2}
     report.assignment_serial = 2
     assert member.evicted_layers == set()
+
+
+def test_full_link_delays_the_exclusion_after_a_stall(pipeline):
+    pipeline.partition_nodes({"desk-03"})
+    pipeline.fields["desk-03"]["is_link_full"] = True
+    pipeline.suspects = ["desk-03", "desk-04"]
+    assert pipeline.run_for(FULL_LINK_DIAGNOSIS_DURATION_S) == set()
+    assert not pipeline.reasons
+    assert pipeline.run_for(1.5) == {"desk-03"}
+
+
+def test_background_test_excludes_no_node_whose_link_is_full():
+    pipeline = ScriptedPipeline(NAMES[:4])
+    pipeline.partition_nodes({"desk-03"})
+    pipeline.fields["desk-03"]["is_link_full"] = True
+    assert pipeline.run_for(60) == set()
+    pipeline.fields["desk-03"]["is_link_full"] = False
+    assert pipeline.run_for(60) == {"desk-03"}
+
+
+def test_node_with_late_heartbeats_stays_while_its_microbatches_arrive(pipeline):
+    for count in range(1, 30):
+        pipeline.fields["desk-04"]["received_microbatch_counts"] = {"desk-03": count}
+        assert pipeline.freeze_nodes(["desk-03"], TICK_S) == set()
+    assert pipeline.freeze_nodes(["desk-03"], 1.5) == {"desk-03"}

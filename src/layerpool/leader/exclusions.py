@@ -19,6 +19,7 @@ PEER_COUNT = 8
 
 STALL_TEST_TIMEOUT_S = 1.0  # streams pause meanwhile
 MAX_DIAGNOSIS_DURATION_S = 6.0  # if congestion or late heartbeats leave each test inconclusive
+FULL_LINK_DIAGNOSIS_DURATION_S = 4.0  # a full link explains a stall for this long
 BACKGROUND_TEST_TIMEOUT_S = 4.0  # survives two lost SYN packets on a saturated link
 BACKGROUND_TEST_INTERVAL_S = 2.0
 STALL_RETENTION_S = 15.0
@@ -68,7 +69,7 @@ class ExclusionPolicy:
         links = set(links).difference(members.cut_links)
         if (test := self._copy_test) and test.is_finished(now_s):
             self._copy_test, self._next_copy_test_s = None, now_s + BACKGROUND_TEST_INTERVAL_S
-            if test.has_busy_subject():
+            if test.has_full_link():
                 return
             self._detours.record_test(now_s, test)
             results = test.describe_links(members.connected)
@@ -94,6 +95,9 @@ class ExclusionPolicy:
                 self._stall_test = self._start_test(now_s, STALL_TEST_TIMEOUT_S, subjects, healthy)
         elif test.has_expired(now_s):
             self._stall_test = None
+            is_last_test = now_s - self._stall_start_s > FULL_LINK_DIAGNOSIS_DURATION_S
+            if test.has_full_link() and not is_last_test:
+                return None
             if faults := test.find_faults(connected):
                 for fault in faults:
                     self._exclude_isolated_node(now_s, fault)
@@ -152,7 +156,7 @@ class ExclusionPolicy:
             self._background_test = None
             if self._is_sampling:
                 self._suspects.extend(next(iter(test.get_failed_pairs(connected)), ())[::-1])
-            elif test.has_busy_subject():
+            elif test.has_full_link():
                 return  # a later sample finds it again if it is isolated
             elif (fault := test.find_subject_fault(healthy)) and fault.failed_share > 0.5:
                 self._detours.record_test(now_s, test)

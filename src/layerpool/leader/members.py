@@ -58,7 +58,7 @@ class Member:
     last_report_s: float
     last_silence_s: float = -math.inf  # when a heartbeat was last overdue
     last_output_s: float = -math.inf  # when another member last reported a microbatch from it
-    last_copy_s: float = -math.inf  # when a copy to it or from it last advanced
+    last_full_link_s: float = -math.inf  # when it last reported that
     has_frozen: bool = False  # by its own clock, since the last update of the table
     is_following: bool = False  # it has accepted an assignment of this leader
     liveness: Liveness = Liveness.RESPONSIVE
@@ -179,10 +179,8 @@ class MemberTable:
         for name, count in report.received_microbatch_counts.items():
             if count > previous.received_microbatch_counts.get(name, 0) and name in self.connected:
                 self.connected[name].last_output_s = now_s
-        sizes = {(t.layer, t.kind): t.completed_bytes for t in previous.transfers}
-        for transfer in report.transfers:
-            if transfer.completed_bytes > sizes.get((transfer.layer, transfer.kind), math.inf):
-                member.last_copy_s = self.connected.get(transfer.source, member).last_copy_s = now_s
+        if report.is_link_full:
+            member.last_full_link_s = now_s
 
     def _record_long_sleep(self, now_s: float, member: Member) -> None:
         """The member hands its layers over. Its samples are too rare for the planner to notice."""

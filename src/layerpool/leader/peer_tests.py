@@ -83,9 +83,9 @@ class PeerTest:
     def has_valid_subjects(self, connected: dict[str, Member]) -> bool:
         return all(self._is_valid(name, connected) for name in self.subjects)
 
-    def has_busy_subject(self) -> bool:
-        """Whether copies have crossed a subject's link meanwhile, and may have filled it."""
-        return any(self._members[name].last_copy_s >= self._start_s for name in self.subjects)
+    def has_full_link(self) -> bool:
+        """Whether a subject's link was full meanwhile, so that a late answer proves no fault."""
+        return any(self._members[name].last_full_link_s >= self._start_s for name in self.subjects)
 
     def get_failed_pairs(self, connected: dict[str, Member]) -> list[Pair]:
         return [pair for pair in self._get_valid_pairs(connected) if self._errors[pair]]

@@ -370,6 +370,7 @@ class WorkerReport(Message, frozen=True):
     sleep_s: float = 0.0  # the rest of the compute thread's sleep for `cpu_fraction`
     switch: str = ""  # as in its `Registration`
     reads_tcp_state: bool = False  # so `sent_microbatch_counts` omits a connection that is cut
+    is_link_full: bool = False
 
     @property
     def has_hung_job(self) -> bool:

@@ -206,6 +206,7 @@ class WorkerRuntime:
             ),
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
+            is_link_full=self._link_monitor.is_full,
             reads_tcp_state=sys.platform == "linux",
             sleep_s=self.executor.remaining_sleep_s,
         )

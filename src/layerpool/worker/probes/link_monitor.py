@@ -16,6 +16,7 @@ from layerpool.environment import get_random, get_time_s
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.endpoint import Endpoint
+from layerpool.transport.link import FULL_LINK_SHARE
 from layerpool.transport.tasks import run_concurrently, wait_for_event
 from layerpool.worker.probes.link import REPEAT_COUNT, LinkSample, measure_link, request_download
 
@@ -64,11 +65,17 @@ class LinkMonitor:
         self._has_fallen = asyncio.Event()  # by a check; a probe in progress is then outdated
         self._counters = deque([(get_time_s(), 0, 0)], maxlen=TRAFFIC_SAMPLE_COUNT)
         self._carried_rate = 0.0  # since the first of `_counters`
+        self._recent_rate = 0.0  # between the last two
 
     @property
     def bytes_per_s(self) -> float:
         """The link's capacity: at least what it has just carried; 0 before the first probe."""
         return max(self._probed_rate, self._carried_rate) if self._samples else 0.0
+
+    @property
+    def is_full(self) -> bool:
+        """Whether the busier direction has used most of that capacity in the last interval."""
+        return self._recent_rate > FULL_LINK_SHARE * self.bytes_per_s > 0
 
     @property
     def _probed_rate(self) -> float:
@@ -78,6 +85,7 @@ class LinkMonitor:
     def record_traffic(self) -> None:
         if get_time_s() - self._counters[-1][0] >= TRAFFIC_INTERVAL_S:
             self._carried_rate = self._compute_carried_rate(self._counters[0])
+            self._recent_rate = self._compute_carried_rate(self._counters[-1])
             self._counters.append(self._read_counters())
             self._publish_rates()
 
@@ -168,7 +176,7 @@ class LinkMonitor:
         self._samples.append(best._replace(bytes_per_s=rate, transfer_s=best.size_bytes / rate))
         self._counters.clear()
         self._counters.append(self._read_counters())
-        self._carried_rate = carried_rate
+        self._carried_rate = self._recent_rate = carried_rate
         self._has_fallen.set()
         self._publish_rates()
 
