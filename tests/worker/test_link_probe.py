@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
@@ -52,6 +53,7 @@ async def test_one_download_confirms_a_link_and_one_round_detects_its_slowdown(m
     monkeypatch.setattr(link_probe, "get_time_s", lambda: link.time_s)
     monkeypatch.setattr(link_monitor, "get_time_s", lambda: link.time_s)
     monitor = link_monitor.LinkMonitor(link)
+    monkeypatch.setattr(link_monitor, "_is_loop_stalling", mock.AsyncMock(return_value=False))
     for _ in range(link_monitor.SAMPLE_COUNT + 1):
         link.transfer_durations_s.clear()
         await monitor.probe_peers(peers)

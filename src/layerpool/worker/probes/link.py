@@ -13,7 +13,7 @@ from layerpool.settings import Address
 from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 
-MIN_PROBE_BYTES = 32 * 2**10
+MIN_PROBE_BYTES = 8 * 2**10
 MAX_PROBE_BYTES = 2 * 2**20
 MIN_PROBE_DURATION_S = 0.006
 MIN_PROBE_ROUND_TRIP_COUNT = 4  # so that jitter does not pass for transfer time
@@ -37,6 +37,10 @@ async def request_download(connection: Connection, size_bytes: int) -> None:
     await connection.receive_expected(WeightChunk)
 
 
+def get_download_bytes(bytes_per_s: float, duration_s: float) -> int:
+    return int(min(max(bytes_per_s * duration_s, MIN_PROBE_BYTES), MAX_PROBE_BYTES))
+
+
 async def measure_link(
     endpoint: Endpoint, address: Address, previous: LinkSample | None = None
 ) -> LinkSample:
@@ -58,7 +62,8 @@ async def measure_link(
             transfer_s = await time_download(previous.size_bytes) - round_trip_s
             if 1 / MAX_CONFIRMING_RATIO <= transfer_s / previous.transfer_s <= MAX_CONFIRMING_RATIO:
                 return previous._replace(round_trip_s=round_trip_s)
-        size_bytes, half_duration_s = MIN_PROBE_BYTES, None
+        size_bytes = max(previous.size_bytes // 8 if previous else 0, MIN_PROBE_BYTES)
+        half_duration_s = None
         while True:
             duration_s = math.inf
             for _ in range(REPEAT_COUNT):  # the fastest repetition met the least other traffic

@@ -18,7 +18,13 @@ from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import FULL_LINK_SHARE
 from layerpool.transport.tasks import run_concurrently, wait_for_event
-from layerpool.worker.probes.link import REPEAT_COUNT, LinkSample, measure_link, request_download
+from layerpool.worker.probes.link import (
+    REPEAT_COUNT,
+    LinkSample,
+    get_download_bytes,
+    measure_link,
+    request_download,
+)
 
 PROBE_INTERVAL_S = 6.0
 RARE_PROBE_INTERVAL_S = 60.0
@@ -27,6 +33,9 @@ PROBE_TIMEOUT_S = 3.0
 SAMPLE_COUNT = 3
 PEER_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the estimate; other peers are probed at once after such a sample
+BUSY_DOWNLOAD_S = (
+    0.024  # of the estimate; the only one on a busy link, unless it takes half of that
+)
 TRAFFIC_INTERVAL_S = 2.0
 TRAFFIC_SAMPLE_COUNT = 3  # their mean counts, since a large frame is counted at once
 
@@ -37,6 +46,7 @@ CHECK_PEER_DELAY_S = 0.06  # until the next peer is asked too
 CHECK_INTERVAL_S = 1.0  # at least
 MAX_CHECK_DURATION_RATIO = 3.0  # to the duration of the best sample's download
 CLOCK_TICK_S = 0.005
+STALL_SAMPLE_S, MAX_STALL_RATIO = 0.15, 1.3  # a probe that a CPU quota may have slowed is void
 
 
 class _RunningClock:
@@ -53,6 +63,12 @@ class _RunningClock:
         while self._running_s < end_s:
             await asyncio.sleep(CLOCK_TICK_S)
             self._running_s, self._tick_s = self.get_time_s(), get_time_s()
+
+
+async def _is_loop_stalling() -> bool:
+    start_s = get_time_s()
+    await _RunningClock().run_until(STALL_SAMPLE_S)
+    return get_time_s() - start_s > MAX_STALL_RATIO * STALL_SAMPLE_S
 
 
 class LinkMonitor:
@@ -82,6 +98,11 @@ class LinkMonitor:
         """A busy moment lowers one sample, but not the best."""
         return max(self._samples).bytes_per_s if self._samples else 0.0
 
+    @property
+    def _is_busy(self) -> bool:
+        """Whether the traffic confirms the estimate. A probe would get only a share of the link."""
+        return bool(self._samples) and self._carried_rate >= SLOWDOWN_RATIO * self._probed_rate
+
     def record_traffic(self) -> None:
         if get_time_s() - self._counters[-1][0] >= TRAFFIC_INTERVAL_S:
             self._carried_rate = self._compute_carried_rate(self._counters[0])
@@ -94,7 +115,7 @@ class LinkMonitor:
     ) -> None:
         last_probe_s = -math.inf
         while True:
-            is_uncertain = len(self._samples) < SAMPLE_COUNT
+            is_uncertain = len(self._samples) < SAMPLE_COUNT and not self._is_busy
             interval_s = UNCERTAIN_PROBE_INTERVAL_S if is_uncertain else PROBE_INTERVAL_S
             if await wait_for_event(self._has_fallen, interval_s * get_random().uniform(0.5, 1.5)):
                 continue
@@ -104,11 +125,19 @@ class LinkMonitor:
                 await self.probe_peers(get_peers())
 
     async def check_forever(self, get_peers: Callable[[], list[Address]]) -> None:
+        """While frames stay late, the traffic between two checks can replace the second one."""
         while True:
             await self._link.needs_check.wait()
             await self._check_estimate(get_peers())
-            await asyncio.sleep(CHECK_INTERVAL_S)
-            self._link.needs_check.clear()
+            while True:
+                self._link.needs_check.clear()
+                start = self._read_counters()
+                await asyncio.sleep(CHECK_INTERVAL_S)
+                is_confirmed = (
+                    self._compute_carried_rate(start) >= SLOWDOWN_RATIO * self.bytes_per_s
+                )
+                if not (is_confirmed and self._link.needs_check.is_set()):
+                    break
 
     async def probe_peers(self, peers: list[Address]) -> None:
         """Probe a random peer, and further ones while the samples are far below the estimate."""
@@ -118,18 +147,33 @@ class LinkMonitor:
         for address in self._select_peers(peers, PEER_COUNT, fast_index=1):
             with contextlib.suppress(*CONNECTION_ERRORS):
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
+                    if self._is_busy and not await self._is_faster_than_estimate(address):
+                        return
                     sample = await measure_link(self._endpoint, address, previous)
                 results.append((sample, address))
                 if sample.bytes_per_s >= min_rate:
                     break
-        if results and not self._has_fallen.is_set():
-            sample, self._fast_peer = max(results)
-            if sample.bytes_per_s < min_rate:
-                self._samples.clear()
-            self._samples.append(sample)
-            self._round_trips_s.append(sample.round_trip_s)
-            self._link.round_trip_s = min(self._round_trips_s)
-            self._publish_rates()
+        if not results:
+            return
+        sample, address = max(results)
+        is_slowdown = bool(self._samples) and sample.bytes_per_s < min_rate
+        if (is_slowdown and await _is_loop_stalling()) or self._has_fallen.is_set():
+            return
+        if is_slowdown:
+            self._samples.clear()
+        self._samples.append(sample)
+        self._fast_peer = address
+        self._round_trips_s.append(sample.round_trip_s)
+        self._link.round_trip_s = min(self._round_trips_s)
+        self._publish_rates()
+
+    async def _is_faster_than_estimate(self, address: Address) -> bool:
+        rate = self.bytes_per_s
+        size_bytes = get_download_bytes(rate, BUSY_DOWNLOAD_S)
+        async with self._endpoint.connect(address, "weights") as connection:
+            start_s = get_time_s()
+            await request_download(connection, size_bytes)
+            return get_time_s() - start_s < size_bytes / rate / 2 + self._link.round_trip_s
 
     async def _check_estimate(self, peers: list[Address]) -> None:
         """Lower the estimate, unless a peer or the traffic confirms it.
@@ -173,7 +217,8 @@ class LinkMonitor:
             return
         rate = max(best.size_bytes / min(durations_s), carried_rate)
         self._samples.clear()
-        self._samples.append(best._replace(bytes_per_s=rate, transfer_s=best.size_bytes / rate))
+        size_bytes = get_download_bytes(rate, best.transfer_s)
+        self._samples.append(LinkSample(rate, best.round_trip_s, size_bytes, size_bytes / rate))
         self._counters.clear()
         self._counters.append(self._read_counters())
         self._carried_rate = self._recent_rate = carried_rate
