@@ -1,4 +1,6 @@
-# A new leader preempts a stream for a returning standby's stale copies (open)
+# A new leader preempts a stream for a returning standby's stale copies
+
+**Fixed.** A new leader also waits 6 s for a lower capacity to last, and standbys no longer count towards a preemption ([saved-cache.md](saved-cache.md)). The rest describes release 0.4.0.
 
 **Found by.** An independent tester (a model) of the scheduler's last fixes, on real processes, in two of two runs. It predates b13ad5f.
 

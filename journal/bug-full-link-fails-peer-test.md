@@ -1,5 +1,7 @@
 # A full link fails the peer test, and its desktop is excluded
 
+**Fixed** by the rules in [saved-cache.md](saved-cache.md#full-links). The rest describes release 0.4.0.
+
 **Open. Found by** an independent tester (a model) of the core's fixes, with `bench` on links shaped by `tc`, at `--scale 128` with six workers on four busy cores.
 
 **Symptom.** The link of the desktop with most standbys fell to 25% for 35 s. In both of two runs that desktop was excluded, because its peers got "no answer".

@@ -1,6 +1,6 @@
 # A replaced second copy keeps memory from a waiting request
 
-**Status:** open.
+**Fixed.** Planned standbys get their memory before the other existing copies, and a copy may exceed the reserve only until its replacement is warm. Seed 72615 passes. The rest describes release 0.4.0.
 
 **Found by:** a model that traced bug-second-copy-takes-minimum-context.md, in the planner's test pool. It was not tried on
 real processes.

@@ -10,7 +10,7 @@ cache reserve stays while it fits beside the entries in use, here 1,120. That lo
 context, which every other count of the planner includes.
 
 **Fix.** The lower bound is at least the minimum context. Nothing changes while 2,048 entries or more are in use.
-bug-replaced-copy-lowers-capacity.md explains why the copy stayed for so long, which is still open.
+bug-replaced-copy-lowers-capacity.md explains why the copy stayed for so long.
 
 **Cost.** On a node that full, a layer can lose its second copy before the replacement is warm. A crash of its owner
 then replays fewer than 2,048 entries.
