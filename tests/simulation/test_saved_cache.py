@@ -15,9 +15,8 @@ start_pool = test_planned_moves.start_pool
 STREAM_COUNT, PROMPT_LENGTH, MAX_TOKENS = 12, 90, 38
 
 
-def start_streams(pool):
-    """A replay of their cache takes about a minute."""
-    clients = [pool.start_stream(PROMPT_LENGTH, MAX_TOKENS) for _ in range(STREAM_COUNT)]
+def start_streams(pool, stream_count=STREAM_COUNT):
+    clients = [pool.start_stream(PROMPT_LENGTH, MAX_TOKENS) for _ in range(stream_count)]
     pool.wait_until(lambda: all(client.token_count for client in clients), 300)
     return clients
 
@@ -49,6 +48,21 @@ def test_lowered_limit_takes_weights_and_no_cache(start_pool, has_slow_disks):
     pool.wait_until(lambda: all(client.is_done for client in clients), 200)
     assert bool(pool.counts["eviction"]) == has_slow_disks
     assert controller.scheduler.preemption_count == 0
+    assert controller.scheduler.committed_token_count - computed_count < remaining_count + 50
+
+
+def test_cache_outlasts_a_limit_under_which_the_model_does_not_fit(start_pool):
+    pool, controller = start_costly_pool(start_pool, 1)
+    clients, (worker,) = start_streams(pool, stream_count=2), pool.workers
+    computed_count = controller.scheduler.committed_token_count
+    remaining_count = sum(MAX_TOKENS - client.token_count for client in clients)
+    for memory_bytes in (5 * LAYER_BYTES, worker.base_memory_bytes):
+        worker.memory_bytes = memory_bytes
+        worker.apply_limits()
+        pool.checker.record_fault()
+        pool.run_for(15)
+    pool.wait_until(lambda: all(client.is_done for client in clients), 200)
+    assert pool.counts["eviction"]
     assert controller.scheduler.committed_token_count - computed_count < remaining_count + 50
 
 

@@ -11,7 +11,7 @@ from layerpool.leader.members import Member
 from layerpool.leader.reconciler import Reconciler
 from layerpool.leader.views import ViewTable
 from layerpool.models.interface import ModelManifest
-from layerpool.planner.interface import Routes
+from layerpool.planner.interface import Decision, Routes
 from layerpool.planner.memory import count_pipeline_capacity
 from layerpool.planner.packing import count_max_tokens
 from layerpool.planner.pipeline import PipelinePlanner
@@ -33,7 +33,7 @@ class CapacityTracker:
         planner: PipelinePlanner,
         reconciler: Reconciler,
     ) -> None:
-        self.protected_token_count = 0  # of the planner's last decision
+        self._decision = Decision(fits=True, holdings={})  # the planner's last
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
@@ -60,7 +60,7 @@ class CapacityTracker:
         token_count = self.count_capacity(healthy, is_pinned)
         if is_pinned and not self._recent_counts:  # the previous leader's capacity is unknown
             self._recent_counts.append((now_s, math.inf))
-        self._recent_counts.append((now_s, max(token_count, self.protected_token_count)))
+        self._recent_counts.append((now_s, self._count_protected_entries(token_count)))
         while self._recent_counts[0][0] < now_s - PREEMPTION_DELAY_S:
             self._recent_counts.popleft()
         capacity = replace(
@@ -81,8 +81,14 @@ class CapacityTracker:
             capacity = replace(capacity, timing=timings[0], prompt_timing=prompt_timing)
         self._scheduler.set_capacity(capacity)
 
-    def set_admission_limit(self, limit: int | None) -> None:
+    def _count_protected_entries(self, token_count: int) -> float:
+        if not (self._decision.fits or token_count):  # no preemption would let a stream continue
+            return math.inf
+        return max(token_count, self._decision.protected_token_count)
+
+    def record_decision(self, decision: Decision) -> None:
         """A drain does not wait for the growth of sequences that were admitted under its limit."""
+        self._decision, limit = decision, decision.admission_limit
         scheduler, previous_names = self._scheduler, self._leaving_names
         first_id = scheduler.capacity.first_limited_sequence_id
         if limit is None:

@@ -169,8 +169,7 @@ class PlanTransitions:
         term, is_recovering = self._term, self._term.phase is Phase.RECOVERING
         term.views.stopped_owners = term.members.list_stopped_owners()
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
-        term.capacity.set_admission_limit(decision.admission_limit)
-        term.capacity.protected_token_count = decision.protected_token_count
+        term.capacity.record_decision(decision)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         if is_costly and term.members.end_avoidable_exclusions(now_s):
             situation = Situation.READMITTING
