@@ -20,7 +20,7 @@ import numpy as np
 MAX_LOGIT_ERROR = 0.15
 MAX_MEAN_LOGIT_ERROR = 0.005
 MAX_RELATIVE_PERPLEXITY_ERROR = 0.005
-MAX_QUANTIZED_PERPLEXITY_ERRORS = {"Q8_0": 0.005, "Q4_0": 0.08, "Q4_K": 0.08}
+MAX_QUANTIZED_PERPLEXITY_ERRORS = {"Q8_0": 0.005, "Q4_0": 0.08, "Q4_K": 0.08, "Q4_8": 0.08}
 
 
 def list_prompts():
@@ -70,6 +70,14 @@ def compute_perplexity(logits, token_ids):
     return float(np.exp(losses.mean()))
 
 
+def compute_divergences(actual, expected):
+    actual, expected = (x - x.max(axis=1, keepdims=True) for x in (actual, expected))
+    actual, expected = (
+        x - np.log(np.exp(x).sum(axis=1, keepdims=True)) for x in (actual, expected)
+    )
+    return (np.exp(expected) * (expected - actual)).sum(axis=1)
+
+
 def compare_logits(model_directory, expected_path, thread_count):
     from layerpool.models.directory import open_model
     from layerpool.models.llama import create_backend
@@ -79,7 +87,7 @@ def compare_logits(model_directory, expected_path, thread_count):
     backend = create_backend(manifest, thread_count)
     layers = [model.load_layer(backend, i) for i in range(manifest.layer_count)]
     arrays = np.load(expected_path)
-    max_errors, mean_errors, greedy_matches = [], [], []
+    max_errors, mean_errors, greedy_matches, divergences = [], [], [], []
     for index, prompt in enumerate(list_prompts()):
         encode_prompt = tokenizer.encode if isinstance(prompt, str) else tokenizer.encode_chat
         token_ids = encode_prompt(prompt)
@@ -90,12 +98,14 @@ def compare_logits(model_directory, expected_path, thread_count):
         errors = np.abs(actual - expected)
         max_errors.extend(errors.max(axis=1))
         mean_errors.extend(errors.mean(axis=1))
+        divergences.extend(compute_divergences(actual, expected))
         greedy_matches.extend(actual.argmax(axis=1) == expected.argmax(axis=1))
     report = {
         "prompt_count": index + 1,
         "position_count": len(max_errors),
         "max_logit_error": float(np.max(max_errors)),
         "mean_logit_error": float(np.mean(mean_errors)),
+        "mean_kl_divergence": float(np.mean(divergences)),
         "greedy_mismatch_count": len(greedy_matches) - int(np.sum(greedy_matches)),
         "text_token_count": len(token_ids),
         "perplexity": compute_perplexity(actual, token_ids),

@@ -15,13 +15,13 @@ void destroy_context(void *);
 int multiply_matrix(void *, const float *, const Matrix *, const float *, float *, int64_t, int64_t);
 int normalize_rows(void *, const float *, const float *, float *, int64_t, int64_t, float);
 int gate_rows(void *, const float *, float *, int64_t, int64_t);
-int fit_blocks(void *, const float *, float *, int64_t);
+int fit_steps(void *, const float *, const float *, float *, int64_t, int64_t);
 int attend_tokens(void *, float *, uint16_t *, const float *, const int64_t *, const int64_t *,
                   const int32_t *, float *, int64_t, int64_t, int64_t, int64_t, int64_t, int64_t);
 
-enum { ROW_COUNT = 45, COLUMN_COUNT = 70, DEPTH = 800, FORMAT_COUNT = 7, SIZE = 1 << 18 };
+enum { ROW_COUNT = 45, COLUMN_COUNT = 70, DEPTH = 800, FORMAT_COUNT = 8, SIZE = 1 << 18 };
 
-static const int panel_sizes[FORMAT_COUNT] = {51200, 51200, 51200, 102400, 27200, 14400, 14912};
+static const int panel_sizes[FORMAT_COUNT] = {51200, 51200, 51200, 102400, 27200, 14400, 14912, 15040};
 static float inputs[SIZE], outputs[SIZE], projections[SIZE];
 static uint16_t weights[SIZE], cache[SIZE];
 
@@ -52,6 +52,11 @@ int main(int argument_count, char **arguments) {
     }
     for (int format = 0; format < FORMAT_COUNT; format++) {
         float *output = outputs;
+        /* Q4_8's steps and bases must keep each weight within a byte. They follow 64 bytes of units. */
+        for (int group = 0; format == 7 && group < 3 * 7; group++) {
+            uint8_t *steps = (uint8_t *)weights + group / 7 * panel_sizes[7] + group % 7 * 2368 + 64;
+            for (int index = 0; index < 128; index++) steps[index] &= 7, steps[128 + index] |= 0x80;
+        }
         uint64_t checksums[3] = {0}, word;
         for (int offset = 0; offset < 3 * panel_sizes[format]; offset += sizeof(word)) {
             memcpy(&word, (const uint8_t *)weights + offset, sizeof(word));
@@ -73,8 +78,10 @@ int main(int argument_count, char **arguments) {
     print_hash("normalize", 0, status, outputs, matrix_bytes);
     status = gate_rows(context, inputs, outputs, ROW_COUNT, DEPTH);
     print_hash("gate", 0, status, outputs, matrix_bytes);
-    status = fit_blocks(context, inputs, outputs, 1001);
-    print_hash("fit", 0, status, outputs, 1001 * 2 * sizeof(float));
+    for (int index = 0; index < SIZE; index++) projections[index] = inputs[index] * 8;
+    for (int index = 0; index < DEPTH; index++) projections[index] = 1 + index % 7;
+    status = fit_steps(context, projections + DEPTH, projections, outputs, 41, DEPTH);
+    print_hash("fit", 0, status, outputs, 41 * DEPTH / 32 * 2 * sizeof(float));
 
     int64_t rows[ROW_COUNT] = {0}, positions[ROW_COUNT];
     int32_t block_table[] = {1, 0};

@@ -21,12 +21,13 @@ KNOWN_ANSWERS = {
     ("Llama", "F32"): "23527f7351facf9e65407486",
     ("Llama", "Q4_0"): "e14dae8fef94aac28699cdf9",
     ("Qwen2", "Q8_0"): "31a1e390e61fb98361884da7",
+    ("Llama", "Q4_8"): "1f7c5d439ca444d8eea3a1a0",
     ("Qwen3", "Q4_K"): "fb2b8e1e425caa81828b1a0f",
 }
 MODEL_DIGESTS = {
     None: "7360bc6624f75412a96afb20",  # as in 0.1.0
     "int8": "385673e7d4ce8b6e41a850e2",
-    "int4": "44bb4fc153730853c5f66ebc",
+    "int4": "eb984357dbec4adc013081a5",  # format version 3
 }
 
 

@@ -10,8 +10,13 @@ from layerpool.models.llama import import_checkpoint
 from layerpool.models.llama.conversion import LayerConverter
 from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, Kernels, list_instruction_sets
 from layerpool.models.llama.matrices import MatrixFormat, PackedMatrix, pack_panels
-from layerpool.models.llama.quantization import quantize_to_q4_k, quantize_to_q8_0
-from layerpool.models.llama.weights import QUANTIZED_TYPES, decode_rows, list_field_sizes
+from layerpool.models.llama.quantization import quantize_to_q4_8, quantize_to_q8_0
+from layerpool.models.llama.weights import (
+    QUANTIZED_TYPES,
+    decode_rows,
+    encode_q4_8,
+    list_field_sizes,
+)
 from tests.models.llama.checkpoints import (
     QUANTIZABLE_SETTINGS,
     generate_tensors,
@@ -20,7 +25,7 @@ from tests.models.llama.checkpoints import (
     write_checkpoint,
 )
 
-DEPTH = 1056  # two depth blocks, and a partial group of Q4_K
+DEPTH = 1056  # two depth blocks, and a partial group of Q4_K and of Q4_8
 
 
 @pytest.fixture(params=list_instruction_sets())
@@ -35,9 +40,23 @@ def generate_rows(weight_type, row_count, scale):
     rows = np.random.default_rng(0).integers(0, 256, (row_count, len(byte_sizes)), np.uint8)
     rows[0], rows[1] = 0xFF, 0x80
     rows[:, byte_sizes == 1] &= 3
+    if weight_type == "Q4_8":  # its steps and bases must keep each weight within a byte
+        generator, shape = np.random.default_rng(0), (row_count, DEPTH // 32)
+        steps = generator.integers(0, 18, shape)
+        steps[:2] = 17
+        bases = generator.integers(-128, 128 - 15 * steps).astype(np.int8)
+        levels = generator.integers(0, 16, (*shape, 32), np.uint8)
+        levels[0, :28], levels[1, :28] = 15, 0  # more would exceed the integers of float32
+        units = np.broadcast_to(np.float16(scale), (row_count, -(-DEPTH // 128))).copy()
+        return encode_q4_8(units, steps.astype(np.uint8), bases, levels)
     scales = np.broadcast_to(np.float16(scale), (row_count, (sizes == 2).sum()))
     rows[:, byte_sizes == 2] = scales.copy().view(np.uint8)
     return rows
+
+
+def round_to_4_bits(weights, kernels, importances=1):
+    rows = quantize_to_q4_8(weights, np.full(DEPTH, importances, np.float32), kernels)
+    return decode_rows(rows, "Q4_8")
 
 
 def create_matrix(rows, weight_type):
@@ -83,22 +102,29 @@ def test_rounding_error_is_near_that_of_an_optimal_uniform_quantizer(scale):
     weights = np.float32(np.random.default_rng(0).normal(0, scale, (40, DEPTH)))
     errors = decode_rows(quantize_to_q8_0(weights), "Q8_0") - weights
     assert errors.std() < 0.006 * scale
-    errors = decode_rows(quantize_to_q4_k(weights, Kernels(1)), "Q4_K") - weights
+    errors = round_to_4_bits(weights, Kernels(1)) - weights
     assert errors.std() < 0.072 * scale  # the full range of each block gives 0.078
 
 
 def test_constant_and_one_sided_blocks_are_rounded_closely():
     ramp = np.linspace(0.5, 1, DEPTH)
     weights = np.float32([ramp * 0, ramp * 0 + 1, ramp * 0 - 1, ramp, -ramp, ramp > 0.999])
-    actual = decode_rows(quantize_to_q4_k(weights, Kernels(1)), "Q4_K")
+    actual = round_to_4_bits(weights, Kernels(1))
     np.testing.assert_allclose(actual, weights, atol=0.04)
     np.testing.assert_allclose(decode_rows(quantize_to_q8_0(weights), "Q8_0"), weights, atol=0.005)
 
 
+def test_important_columns_are_rounded_more_closely():
+    weights = np.float32(np.random.default_rng(0).normal(size=(40, DEPTH)))
+    importances = np.where(np.arange(DEPTH) % 32, 1, 1e6)
+    errors = round_to_4_bits(weights, Kernels(1), importances) - weights
+    assert errors[:, ::32].std() < 0.01 < errors.std() < 0.1
+
+
 def test_rounding_does_not_depend_on_threads_or_instruction_set(kernels):
     weights = np.float32(np.random.default_rng(0).standard_t(3, (41, DEPTH)))
-    expected = quantize_to_q4_k(weights, Kernels(1, "portable"))
-    np.testing.assert_array_equal(quantize_to_q4_k(weights, kernels), expected)
+    expected = round_to_4_bits(weights, Kernels(1, "portable"))
+    np.testing.assert_array_equal(round_to_4_bits(weights, kernels), expected)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -1e9])

@@ -55,7 +55,8 @@ class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
 
     @property
     def min_format_version(self) -> int:
-        if self.expert_count or self.query_scale is not None:
+        has_q4_8 = "Q4_8" in (self.weight_type, *self.tensor_types.values())
+        if self.expert_count or self.query_scale is not None or has_q4_8:
             return 3
         has_extension = self.tensor_types or self.has_projection_bias or self.has_head_norm
         return 2 if has_extension or self.weight_type not in ("BF16", "F16") else 1

@@ -25,7 +25,7 @@ from layerpool.models.llama.checkpoint import Checkpoint, Tensor, read_stacked_r
 from layerpool.models.llama.config import InputType, LlamaConfig, is_quantizable
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.matrices import PANEL_COLUMN_COUNT, pack_panels
-from layerpool.models.llama.quantization import quantize_to_q4_k, quantize_to_q8_0
+from layerpool.models.llama.quantization import quantize_to_q4_8, quantize_to_q8_0
 from layerpool.models.llama.weights import BLOCK_SIZE, QUANTIZED_TYPES, WeightType, decode_rows
 
 CHUNK_ROW_COUNT = 8 * PANEL_COLUMN_COUNT
@@ -85,7 +85,7 @@ def _select_type(name: str, tensor: Tensor, quantization: Quantization | None) -
     if tensor.weight_type in ("Q4_0", "Q4_K"):
         return tensor.weight_type
     is_decoder_matrix = name not in (EMBEDDING_TENSOR_NAME, HEAD_TENSOR_NAME)
-    return "Q4_K" if quantization == "int4" and is_decoder_matrix else "Q8_0"
+    return "Q4_8" if quantization == "int4" and is_decoder_matrix else "Q8_0"
 
 
 class LayerConverter:
@@ -162,7 +162,10 @@ class LayerConverter:
             weights = rescaling.apply_to_rows(weights, rows.start)
         if section.weight_type == "Q8_0":
             return quantize_to_q8_0(weights)
-        if section.weight_type == "Q4_K":
-            return quantize_to_q4_k(weights, self._kernels)
+        if section.weight_type == "Q4_8":
+            importances = rescaling.column_importances if rescaling else None
+            if importances is None:
+                importances = np.ones(section.row_size, np.float32)
+            return quantize_to_q4_8(weights, importances, self._kernels)
         assert section.weight_type == "F32"
         return weights.view(np.uint8)

@@ -91,6 +91,11 @@ def _join_vectors(
     return vectors, {name: address + offset for name, offset in offsets.items()}
 
 
+def _get_aligned_address(buffer: FloatArray) -> int:
+    address = read_address(buffer)
+    return address + -address % (4 * _CACHE_LINE_VALUE_COUNT)
+
+
 class Decoder:
     def __init__(
         self, config: LlamaConfig, kernels: Kernels, sections: dict[Section, CheckedRows]
@@ -146,12 +151,12 @@ class Decoder:
         shape = (len(layout.token_rows), self._activation_bytes)
         output = np.empty(shape, np.uint8)
         buffer_layout = self._get_buffer_layout(shape[0], max_buffer_bytes)
-        buffer = np.empty(buffer_layout.size, np.float32)
+        buffer = np.empty(buffer_layout.size + _CACHE_LINE_VALUE_COUNT, np.float32)
         arguments = (
             ctypes.addressof(self._native),
             ctypes.addressof(batch),
             ctypes.addressof(buffer_layout),
-            read_address(buffer),
+            _get_aligned_address(buffer),
             get_address(activations, np.uint8, *shape),
             read_address(output),
             get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
@@ -169,6 +174,7 @@ class Decoder:
         With experts, `gate_up` has the input of the router, and `down` has a depth of 0.
         """
         layout = self._get_buffer_layout(token_count, sys.maxsize)
+        buffer = buffer[(_get_aligned_address(buffer) - read_address(buffer)) // 4 :]
         offsets = [getattr(layout, name) for name in (*PROJECTION_NAMES[1:], "outputs")]
         return {
             name: values.reshape(token_count, -1)

@@ -68,7 +68,7 @@ def _declare_functions(library: ctypes.CDLL) -> None:
         _NativeCallback,
         integer,
     ]
-    library.fit_blocks.argtypes = [pointer] * 3 + [integer]
+    library.fit_steps.argtypes = [pointer] * 4 + [integer] * 2
 
 
 def list_instruction_sets() -> list[str]:
@@ -162,14 +162,19 @@ class Kernels:
         )
         return output
 
-    def fit_blocks(self, blocks: FloatArray) -> FloatArray:
-        """Return each row's `scale` and `offset` for weights of `scale * level - offset`."""
-        output = np.empty((len(blocks), 2), np.float32)
+    def fit_steps(self, rows: FloatArray, importances: FloatArray) -> FloatArray:
+        """Return each block's integer step and base, for the least error weighted by column."""
+        row_count, column_count = len(rows), len(importances)
+        if not column_count or column_count % BLOCK_SIZE:
+            raise ValueError(f"{column_count=} is not a positive multiple of {BLOCK_SIZE}")
+        output = np.empty((row_count, column_count // BLOCK_SIZE, 2), np.float32)
         self.call_kernel(
-            "fit_blocks",
-            get_address(blocks, np.float32, len(blocks), BLOCK_SIZE),
+            "fit_steps",
+            get_address(rows, np.float32, row_count, column_count),
+            get_address(importances, np.float32, column_count),
             output.ctypes.data,
-            len(blocks),
+            row_count,
+            column_count,
         )
         return output
 

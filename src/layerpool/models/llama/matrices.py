@@ -36,13 +36,14 @@ class MatrixFormat(IntEnum):
     Q8_0 = 4
     Q4_0 = 5
     Q4_K = 6
+    Q4_8 = 7
 
     @property
     def weight_type(self) -> WeightType:
         return _WEIGHT_TYPES[self]
 
 
-_WEIGHT_TYPES: tuple[WeightType, ...] = ("BF16", "F16", "BF16", "F32", "Q8_0", "Q4_0", "Q4_K")
+_WEIGHT_TYPES: tuple[WeightType, ...] = ("BF16", "F16", "BF16", "F32", *QUANTIZED_TYPES)
 
 
 class NativeMatrix(ctypes.Structure):

@@ -9,11 +9,10 @@ from layerpool.models.interface import ByteArray
 from layerpool.models.llama.kernels import Kernels
 from layerpool.models.llama.weights import (
     BLOCK_SIZE,
-    GROUP_BLOCK_COUNT,
+    Q4_8_GROUP_BLOCK_COUNT,
     FloatArray,
-    encode_q4_k,
+    encode_q4_8,
     encode_q8_0,
-    scale_multiples,
 )
 
 MAX_WEIGHT_MAGNITUDE = 65504.0  # a larger one could overflow a float16 scale
@@ -25,18 +24,21 @@ def quantize_to_q8_0(weights: FloatArray) -> ByteArray:
     return encode_q8_0(scales, _round_quotients(blocks, scales, -127, 127).astype(np.int8))
 
 
-def quantize_to_q4_k(weights: FloatArray, kernels: Kernels) -> ByteArray:
+def quantize_to_q4_8(weights: FloatArray, importances: FloatArray, kernels: Kernels) -> ByteArray:
+    """Minimize each block's squared error, weighted by its columns' positive `importances`."""
     blocks = _split_blocks(weights)
-    row_count, block_count, _ = blocks.shape
-    fitted = kernels.fit_blocks(blocks.reshape(-1, BLOCK_SIZE)).reshape(row_count, block_count, 2)
-    maxima = np.maximum.reduceat(fitted, np.arange(0, block_count, GROUP_BLOCK_COUNT), axis=1)
-    # Rounding up keeps each multiple within a byte, also where a unit is subnormal.
-    units = np.nextafter((maxima / np.float32(255)).astype(np.float16), np.float16(np.inf))
-    block_units = units.repeat(GROUP_BLOCK_COUNT, axis=1)[:, :block_count]
-    multiples = _round_quotients(fitted, block_units, 0, 255).astype(np.uint8)
-    parameters = scale_multiples(units, multiples)
-    levels = _round_quotients(blocks + parameters[..., 1:], parameters[..., :1], 0, 15)
-    return encode_q4_k(units, multiples, levels.astype(np.uint8))
+    group_size = Q4_8_GROUP_BLOCK_COUNT * BLOCK_SIZE
+    maxima = np.maximum.reduceat(
+        np.abs(weights), np.arange(0, weights.shape[1], group_size), axis=1
+    )
+    # Rounding up keeps each weight within a byte, also where a unit is subnormal.
+    units = np.nextafter((maxima / np.float32(128)).astype(np.float16), np.float16(np.inf))
+    block_units = units.astype(np.float32).repeat(Q4_8_GROUP_BLOCK_COUNT, axis=1)
+    blocks = blocks / block_units[:, : blocks.shape[1], None]
+    fitted = kernels.fit_steps(blocks.reshape(weights.shape), importances)
+    steps, bases = fitted[..., 0], fitted[..., 1]
+    levels = _round_quotients(blocks - bases[..., None], steps[..., None], 0, 15).astype(np.uint8)
+    return encode_q4_8(units, steps.astype(np.uint8), bases.astype(np.int8), levels)
 
 
 def _split_blocks(weights: FloatArray) -> FloatArray:

@@ -28,16 +28,6 @@ INLINE float *get_projections(const AttentionJob *job, int64_t token) {
     return job->projections + token * head_count * job->head_size;
 }
 
-INLINE int64_t get_entry_size(const AttentionJob *job) {
-    return 2 * job->key_head_count * job->head_size;
-}
-
-INLINE uint16_t *get_cache_entry(const AttentionJob *job, int64_t row, int64_t position) {
-    int64_t block = job->block_tables[row * job->table_width + position / BLOCK_TOKEN_COUNT];
-    int64_t slot = block * BLOCK_TOKEN_COUNT + position % BLOCK_TOKEN_COUNT;
-    return job->cache + slot * get_entry_size(job);
-}
-
 /* Rotates one token's queries and keys in place, and writes its cache entry. */
 static void store_token(const void *argument, int64_t token, int thread_index) {
     const AttentionJob *job = argument;
@@ -59,12 +49,13 @@ static void store_token(const void *argument, int64_t token, int thread_index) {
         store_float16(entry + index, clamp_vector(load_vector(source + index), MAX_FLOAT16));
 }
 
-/* Converts one head of entry_count entries, and prefetches that head of the next key group. */
+/* Converts one head of entry_count entries, and prefetches that head of the next key group
+ * unless next_entries is NULL. */
 INLINE void convert_entries(const uint16_t *entries, const uint16_t *next_entries,
                             int64_t entry_size, int64_t entry_count, int64_t head_size,
                             float *output) {
     for (int64_t entry = 0; entry < entry_count; entry++) {
-        for (int64_t index = 0; index < head_size; index += 32)
+        for (int64_t index = 0; next_entries && index < head_size; index += 32)
             __builtin_prefetch(next_entries + entry * entry_size + index, 0, 2);
         for (int64_t index = 0; index < head_size; index += LANE_COUNT)
             store_vector(output + entry * head_size + index,
@@ -185,12 +176,17 @@ INLINE void run_attention_task(const AttentionJob *job, const AttentionTask *tas
     scan_cache(job, task, scores, score_stride, head_size, true);
 }
 
+#include "attention_tiles.h"
+
 static void attend_tokens(const void *argument, int64_t task_index, int thread_index) {
     const AttentionJob *job = argument;
     const AttentionTask *task = &job->tasks[task_index];
     float *scores = job->scratch + thread_index * job->scratch_size;
+    int64_t query_count = task->token_count * job->query_head_count / job->key_head_count;
+    if (query_count >= MIN_TILED_QUERY_COUNT || job->gathered.head_count)
+        run_tiled_task(job, task, scores);
     /* A constant head size lets the compiler unroll the inner loops. */
-    if (job->head_size == 64) run_attention_task(job, task, scores, 64);
+    else if (job->head_size == 64) run_attention_task(job, task, scores, 64);
     else if (job->head_size == 128) run_attention_task(job, task, scores, 128);
     else run_attention_task(job, task, scores, job->head_size);
 }

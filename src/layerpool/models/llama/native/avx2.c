@@ -20,6 +20,7 @@ BEGIN_TARGET("avx2,fma,f16c")
 
 #define LANE_COUNT 8
 #define TILE_ROW_COUNT 6
+#define GROUPED_TILE_ROW_COUNT 6
 typedef __m256 Vector;
 typedef __m256i IntegerVector;
 

@@ -22,6 +22,7 @@ BEGIN_TARGET("avx512f,avx512bw,fma,f16c")
 
 #define LANE_COUNT 16
 #define TILE_ROW_COUNT 12
+#define GROUPED_TILE_ROW_COUNT 12
 typedef __m512 Vector;
 typedef __m512i IntegerVector;
 

@@ -142,7 +142,7 @@ Status run_experts(Context *context, const Experts *experts, const float *input,
                    int64_t token_count, float *buffer, int64_t buffer_row_count) {
     int64_t expert_count = experts->router.column_count, size = experts->down.depth;
     int64_t row_count = token_count * experts->active_count;
-    int64_t logit_stride = divide_rounding_up(expert_count, REDUCTION_LANE_COUNT) * REDUCTION_LANE_COUNT;
+    int64_t logit_stride = round_up(expert_count, REDUCTION_LANE_COUNT);
     Multiplication *items =
         malloc(expert_count * (2 * sizeof(Multiplication) + sizeof(ExpertRows) + sizeof(int32_t)) +
                token_count * logit_stride * sizeof(float) +

@@ -13,6 +13,10 @@
 #define KEY_GROUP_SIZE 16        /* cache entries that attention converts to float32 at once */
 #define QUANTIZATION_BLOCK_SIZE 32 /* as in quantization.py */
 #define SCALE_GROUP_SIZE 256       /* as in quantization.py */
+#define GROUP_SIZE 128             /* of FORMAT_Q4_8, as in weights.py */
+#define Q4_8_HEADER_BYTES (10 * PANEL_COLUMN_COUNT)
+#define INPUT_BLOCK_BYTES 44       /* of InputBlock in quantized.h */
+#define INPUT_GROUP_BYTES 144      /* of InputGroup in grouped.h */
 #define BLOCK_HEADER_BYTES (2 * PANEL_COLUMN_COUNT)
 #define GROUP_HEADER_BYTES (4 * PANEL_COLUMN_COUNT)
 #define ROUNDING_OFFSET 0x1.8p23f /* adding it rounds to an integer, ties to even */
@@ -28,12 +32,15 @@
 #define CACHE_LINE_BYTES 64
 #define PREFETCH_DISTANCE_BYTES 4096
 #define NIBBLE_PREFETCH_DISTANCE_BYTES 8192
-#define MULTIPLY_SCRATCH_SIZE (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
+#define TILED_QUERY_COUNT 48
+#define UNPACKED_BYTES 20480 /* one depth block of one panel; see grouped.h */
+#define TASK_SUM_COUNT (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
+#define MULTIPLY_SCRATCH_SIZE (TASK_SUM_COUNT + UNPACKED_BYTES / 4)
 
 /* As MatrixFormat in matrices.py. */
 typedef enum {
     FORMAT_BFLOAT16, FORMAT_FLOAT16, FORMAT_BFLOAT16_PAIRS, FORMAT_FLOAT32,
-    FORMAT_Q8_0, FORMAT_Q4_0, FORMAT_Q4_K,
+    FORMAT_Q8_0, FORMAT_Q4_0, FORMAT_Q4_K, FORMAT_Q4_8,
 } MatrixFormat;
 
 /* Panels that no thread has claimed yet. */
@@ -50,17 +57,18 @@ typedef struct {
     _Atomic bool *is_corrupt;  /* set if a panel fails its checksum */
     const float *addend;     /* [row, row_stride], or NULL; may equal output */
     float *output;           /* [row, row_stride] */
-    float *packed_input;     /* [depth block][tile][depth index][row of the tile] */
+    float *packed_input;     /* [depth block][tile][inputs of the tile] */
     float *scratch;          /* [thread, MULTIPLY_SCRATCH_SIZE] */
     PanelRange *ranges;      /* [range_count]; only with one tile */
     int64_t row_count, column_count, row_stride, depth, first_panel, panel_count, stored_panel_count;
+    int64_t tile_row_count, larger_tile_count; /* the first tiles have one more row */
     int64_t tile_count, row_block_count, task_panel_count, range_count;
     MatrixFormat format;
 } MultiplyJob;
 
 typedef struct {
     const float *input;
-    const float *scale; /* normalization only */
+    const float *scale; /* normalization and fit_steps only */
     float *output;      /* [row, column] */
     int64_t row_count, column_count, task_row_count;
     float epsilon;      /* normalization only */
@@ -71,6 +79,12 @@ typedef struct {
     int64_t first_token, token_count, first_head, head_count;
 } AttentionTask;
 
+/* A copy of some key-value heads of one sequence's cache. */
+typedef struct {
+    uint16_t *entries; /* float16 [head - first_head, keys or values, key_count, head_size] */
+    int64_t first_head, head_count, key_count;
+} GatheredHeads;
+
 typedef struct {
     float *projections;       /* [token, query heads + key heads + value heads, head_size] */
     uint16_t *cache;          /* float16 [slot, key heads + value heads, head_size] */
@@ -78,15 +92,16 @@ typedef struct {
     const int64_t *token_rows, *token_positions;
     const int32_t *block_tables; /* [row, table_width] */
     float *output;               /* [token, query head, head_size] */
-    const AttentionTask *tasks;
+    AttentionTask *tasks;
+    GatheredHeads gathered; /* if it has heads, all tasks read these */
     float *scratch; /* [thread, scratch_size] */
-    int64_t table_width, query_head_count, key_head_count, head_size, scratch_size;
+    int64_t table_width, query_head_count, key_head_count, head_size, scratch_size, task_count;
 } AttentionJob;
 
 typedef struct {
-    int64_t tile_row_count, quantized_tile_row_count;
+    int64_t tile_row_count, quantized_tile_row_count, grouped_tile_row_count;
     TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
-        fit_blocks;
+        fit_steps;
     uint64_t (*compute_checksum)(const void *address, int64_t size_bytes);
     void (*apply_softmax)(float *scores, int64_t count, float scale);
 } InstructionSet;
@@ -109,6 +124,33 @@ static inline int64_t get_maximum(int64_t left, int64_t right) {
 
 static inline int64_t divide_rounding_up(int64_t dividend, int64_t divisor) {
     return (dividend + divisor - 1) / divisor;
+}
+
+static inline int64_t round_up(int64_t value, int64_t multiple) {
+    return divide_rounding_up(value, multiple) * multiple;
+}
+
+static inline int64_t get_entry_size(const AttentionJob *job) {
+    return 2 * job->key_head_count * job->head_size;
+}
+
+static inline uint16_t *get_cache_entry(const AttentionJob *job, int64_t row, int64_t position) {
+    int64_t block = job->block_tables[row * job->table_width + position / BLOCK_TOKEN_COUNT];
+    int64_t slot = block * BLOCK_TOKEN_COUNT + position % BLOCK_TOKEN_COUNT;
+    return job->cache + slot * get_entry_size(job);
+}
+
+static inline uint16_t *get_gathered_entry(const AttentionJob *job, int64_t head, int64_t position,
+                                           bool is_value) {
+    const GatheredHeads *heads = &job->gathered;
+    return heads->entries +
+           ((2 * (head - heads->first_head) + is_value) * heads->key_count + position) * job->head_size;
+}
+
+/* Returns the size, in float32 values, of the first depth inputs of one row of packed_input. */
+static inline int64_t get_packed_size(MatrixFormat format, int64_t depth) {
+    if (format == FORMAT_Q4_8) return divide_rounding_up(depth, GROUP_SIZE) * INPUT_GROUP_BYTES / 4;
+    return is_quantized(format) ? depth / QUANTIZATION_BLOCK_SIZE * INPUT_BLOCK_BYTES / 4 : depth;
 }
 
 typedef union {

@@ -1,12 +1,10 @@
-/* The context, and the division of each primitive but multiplication into tasks. */
+/* The context, and the division of the primitives on rows into tasks. */
 #include "library.h"
 
 #include <stdlib.h>
 
 #define WORKSPACE_ALIGNMENT_BYTES 4096
 #define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
-#define TASK_TOKEN_COUNT 16      /* of attention */
-#define TASK_QUERY_COUNT 16      /* of attention, unless one key-value head has more */
 
 void *reserve_workspace(Context *context, size_t size_bytes) {
     Workspace *workspace = &context->workspace;
@@ -87,62 +85,8 @@ EXPORT Status gate_rows(Context *context, const float *input, float *output, int
                        (RowJob){input, NULL, output, row_count, column_count, 0, 0});
 }
 
-EXPORT Status fit_blocks(Context *context, const float *input, float *output, int64_t block_count) {
-    return run_row_job(context, context->instruction_set->fit_blocks,
-                       (RowJob){input, NULL, output, block_count, QUANTIZATION_BLOCK_SIZE, 0, 0});
-}
-
-static bool has_valid_blocks(const AttentionJob *job, int64_t token, int64_t block_count) {
-    int64_t position = job->token_positions[token];
-    if (position < 0 || position / BLOCK_TOKEN_COUNT >= job->table_width) return false;
-    const int32_t *table = job->block_tables + job->token_rows[token] * job->table_width;
-    for (int64_t index = 0; index <= position / BLOCK_TOKEN_COUNT; index++)
-        if (table[index] < 0 || table[index] >= block_count) return false;
-    return true;
-}
-
-EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cache,
-                            const float *frequencies, const int64_t *token_rows,
-                            const int64_t *token_positions, const int32_t *block_tables,
-                            float *output, int64_t token_count, int64_t block_count,
-                            int64_t table_width, int64_t query_head_count, int64_t key_head_count,
-                            int64_t head_size) {
-    if (!token_count) return STATUS_OK;
-    AttentionTask *tasks = malloc(token_count * key_head_count * sizeof(AttentionTask));
-    if (!tasks) return STATUS_OUT_OF_MEMORY;
-    AttentionJob job = {
-        projections, cache, frequencies, token_rows,       token_positions, block_tables, output,
-        tasks,       NULL,  table_width, query_head_count, key_head_count,  head_size,    0,
-    };
-    Status status = STATUS_OK;
-    int64_t task_count = 0, group_size = query_head_count / key_head_count;
-    int64_t max_head_count = get_maximum(1, token_count * key_head_count / context->thread_count);
-    for (int64_t first = 0, count; first < token_count; first += count) {
-        count = 1;
-        while (count < TASK_TOKEN_COUNT && first + count < token_count &&
-               token_rows[first + count] == token_rows[first])
-            count++;
-        if (token_positions[first] < 0 || !has_valid_blocks(&job, first + count - 1, block_count))
-            status = STATUS_INVALID_BLOCK;
-        /* A decode task takes adjacent heads, so that it reads long runs of each cache entry. */
-        int64_t head_count =
-            get_minimum(max_head_count, divide_rounding_up(TASK_QUERY_COUNT, count * group_size));
-        for (int64_t head = 0; head < key_head_count; head += head_count)
-            tasks[task_count++] =
-                (AttentionTask){first, count, head, get_minimum(head_count, key_head_count - head)};
-        int64_t key_group_count = divide_rounding_up(token_positions[first] + count, KEY_GROUP_SIZE);
-        job.scratch_size = get_maximum(
-            job.scratch_size, head_count * count * group_size * key_group_count * KEY_GROUP_SIZE);
-    }
-    if (status == STATUS_OK) {
-        job.scratch =
-            reserve_workspace(context, context->thread_count * job.scratch_size * sizeof(float));
-        if (!job.scratch) status = STATUS_OUT_OF_MEMORY;
-    }
-    if (status == STATUS_OK) {
-        run_preemptible_tasks(context, context->instruction_set->store_token, &job, token_count);
-        run_preemptible_tasks(context, context->instruction_set->attend_tokens, &job, task_count);
-    }
-    free(tasks);
-    return status;
+EXPORT Status fit_steps(Context *context, const float *input, const float *importances, float *output,
+                        int64_t row_count, int64_t column_count) {
+    return run_row_job(context, context->instruction_set->fit_steps,
+                       (RowJob){input, importances, output, row_count, column_count, 0, 0});
 }

@@ -45,8 +45,9 @@ static int64_t count_panel_tasks(const MultiplyJob *job) {
 
 static MultiplyJob create_job(const InstructionSet *instruction_set, const Multiplication *item) {
     const Matrix *matrix = item->matrix;
-    int64_t tile_row_count = is_quantized(matrix->format) ? instruction_set->quantized_tile_row_count
-                                                          : instruction_set->tile_row_count;
+    int64_t tile_row_count = matrix->format == FORMAT_Q4_8 ? instruction_set->grouped_tile_row_count
+                             : is_quantized(matrix->format) ? instruction_set->quantized_tile_row_count
+                                                            : instruction_set->tile_row_count;
     int64_t tile_count = divide_rounding_up(item->row_count, tile_row_count);
     return (MultiplyJob){
         .input = item->input, .input_rows = item->input_rows, .addend = item->addend,
@@ -55,9 +56,16 @@ static MultiplyJob create_job(const InstructionSet *instruction_set, const Multi
         .depth = matrix->depth, .stored_panel_count = matrix->stored_panel_count,
         .column_count = item->column_count, .first_panel = item->first_column / PANEL_COLUMN_COUNT,
         .panel_count = divide_rounding_up(item->column_count, PANEL_COLUMN_COUNT),
-        .tile_count = tile_count,
+        .tile_count = tile_count, .tile_row_count = item->row_count / tile_count,
+        .larger_tile_count = item->row_count % tile_count,
         .row_block_count = divide_rounding_up(tile_count, MAX_TASK_ROW_COUNT / tile_row_count),
     };
+}
+
+/* Includes the padding to a cache line. */
+static int64_t count_packed_values(const Multiplication *item) {
+    int64_t count = item->row_count * get_packed_size(item->matrix->format, item->matrix->depth);
+    return round_up(count, CACHE_LINE_BYTES / sizeof(float));
 }
 
 static int64_t get_max_task_panel_count(const MultiplyJob *job, bool is_preemptible) {
@@ -80,7 +88,7 @@ Status multiply_matrices(Context *context, const Multiplication *items, int64_t 
     int64_t thread_count = context->thread_count;
     int64_t scratch_size = thread_count * MULTIPLY_SCRATCH_SIZE, value_count = scratch_size;
     for (int64_t index = 0; index < item_count; index++)
-        value_count += items[index].row_count * items[index].matrix->depth;
+        value_count += count_packed_values(&items[index]);
     PanelRange *ranges =
         reserve_workspace(context, thread_count * sizeof(PanelRange) + value_count * sizeof(float) +
                                        item_count * (sizeof(MultiplyJob) + sizeof(int64_t)));
@@ -93,7 +101,7 @@ Status multiply_matrices(Context *context, const Multiplication *items, int64_t 
         MultiplyJob *job = &jobs[index];
         *job = create_job(context->instruction_set, &items[index]);
         job->is_corrupt = &is_corrupt, job->scratch = scratch, job->packed_input = packed_input;
-        packed_input += job->row_count * job->depth;
+        packed_input += count_packed_values(&items[index]);
         panel_pass_count += job->panel_count * job->row_block_count;
     }
     bool is_preemptible = context->preemption.yield_thread != NULL;

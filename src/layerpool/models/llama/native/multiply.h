@@ -1,7 +1,7 @@
-/* Matrix multiplication. Included by primitives.h.
+/* The tiles of a matrix multiplication, and their inputs. Included by primitives.h.
  *
  * Each output is one chain of float32 fused multiply-adds, in ascending depth index from zero.
- * quantized.h has the order for quantized weights.
+ * quantized.h and grouped.h have the order for quantized weights.
  *
  * FORMAT_BFLOAT16_PAIRS rounds the inputs to bfloat16, and takes the depth indexes in the order of
  * VDPBF16PS: 1, 0, 3, 2 and so on. That instruction equals two FMAs except that it flushes
@@ -9,6 +9,7 @@
  */
 
 #define HALF_PANEL (PANEL_COLUMN_COUNT / 2)
+#define INPUT_RUN_SIZE 16 /* unquantized inputs are packed as [run][row of the tile][depth index] */
 
 typedef struct {
     const float *input;
@@ -17,6 +18,7 @@ typedef struct {
     int64_t depth;
     uintptr_t prefetch_address, prefetch_step;
     uint64_t *checksum; /* receives the checksum of weights, unless it is NULL */
+    int64_t prefetch_count; /* in each pass over a block of unpacked weights */
 } Tile;
 
 INLINE int64_t get_block_bytes(MatrixFormat format) {
@@ -27,6 +29,9 @@ INLINE int64_t get_block_bytes(MatrixFormat format) {
 /* Returns the size of the first depth inputs of a panel. */
 INLINE int64_t get_panel_bytes(MatrixFormat format, int64_t depth) {
     if (!is_quantized(format)) return depth * PANEL_COLUMN_COUNT * (format == FORMAT_FLOAT32 ? 4 : 2);
+    if (format == FORMAT_Q4_8)
+        return depth * PANEL_COLUMN_COUNT / 2 +
+               divide_rounding_up(depth, GROUP_SIZE) * Q4_8_HEADER_BYTES;
     int64_t group_count = format == FORMAT_Q4_K ? divide_rounding_up(depth, SCALE_GROUP_SIZE) : 0;
     return depth / QUANTIZATION_BLOCK_SIZE * get_block_bytes(format) + group_count * GROUP_HEADER_BYTES;
 }
@@ -34,15 +39,30 @@ INLINE int64_t get_panel_bytes(MatrixFormat format, int64_t depth) {
 /* Returns the number of prefetches in one pass over depth inputs: at least one per cache line. */
 INLINE int64_t count_prefetches(MatrixFormat format, int64_t depth) {
     if (format == FORMAT_Q4_K) return depth / QUANTIZATION_BLOCK_SIZE * 10;
+    if (format == FORMAT_Q4_8) return depth / QUANTIZATION_BLOCK_SIZE * (LANE_COUNT == 4 ? 12 : 10);
     return get_panel_bytes(format, depth) / CACHE_LINE_BYTES;
 }
+
+#define SWITCH_ROW_COUNT(CASE)                          \
+    switch (row_count) {                                \
+        CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) \
+        CASE(7) CASE(8) CASE(9) CASE(10) CASE(11) CASE(12) \
+    }
 
 #include "checksum.h"
 #include "quantized.h"
 
+#include "grouped.h"
+
 /* Tiles divide the rows evenly: 16 rows are 8 + 8, because 12 + 4 would stall on FMA latency. */
 INLINE int64_t get_tile_start(const MultiplyJob *job, int64_t tile) {
-    return tile * job->row_count / job->tile_count;
+    return tile * job->tile_row_count + get_minimum(tile, job->larger_tile_count);
+}
+
+/* Returns the packed inputs of the tile with that first row, in the depth block at start. */
+INLINE float *get_packed_input(const MultiplyJob *job, int64_t start, int64_t depth, int64_t row) {
+    return job->packed_input + get_packed_size(job->format, start) * job->row_count +
+           get_packed_size(job->format, depth) * row;
 }
 
 /* Returns float32 bits whose low half is zero. Rounds to nearest, ties to even. */
@@ -52,19 +72,29 @@ INLINE uint32_t round_to_bfloat16(float value) {
     return fabsf(value) < 0x1p-40f ? 0 : rounded;
 }
 
-INLINE void pack_row_as_pairs(const float *input, int64_t depth, int64_t stride, float *packed) {
-    uint32_t rounded[DEPTH_BLOCK_SIZE];
-    for (int64_t index = 0; index < depth; index++) rounded[index] = round_to_bfloat16(input[index]);
+/* Returns the number of float32 values that hold one run. */
+INLINE int get_run_size(MatrixFormat format) {
 #ifdef HAS_PAIR_INSTRUCTION
-    for (int64_t pair = 0; pair < depth / 2; pair++)
-        packed[pair * stride] = decode_float32(rounded[2 * pair + 1] | rounded[2 * pair] >> 16);
-#else
-    for (int64_t index = 0; index < depth; index++)
-        packed[index * stride] = decode_float32(rounded[index ^ 1]);
+    if (format == FORMAT_BFLOAT16_PAIRS) return INPUT_RUN_SIZE / 2;
 #endif
+    return INPUT_RUN_SIZE;
 }
 
-/* One task transposes one tile of one depth block. */
+INLINE void pack_row_as_pairs(const float *input, int64_t depth, int64_t row_count, float *packed) {
+#ifdef HAS_PAIR_INSTRUCTION
+    uint16_t rounded[DEPTH_BLOCK_SIZE];
+    for (int64_t index = 0; index < depth; index++)
+        rounded[index] = round_to_bfloat16(input[index]) >> 16;
+#else
+    uint32_t rounded[DEPTH_BLOCK_SIZE];
+    for (int64_t index = 0; index < depth; index++) rounded[index] = round_to_bfloat16(input[index]);
+#endif
+    for (int64_t run = 0; run < depth / INPUT_RUN_SIZE; run++)
+        memcpy(packed + run * row_count * get_run_size(FORMAT_BFLOAT16_PAIRS),
+               rounded + run * INPUT_RUN_SIZE, INPUT_RUN_SIZE * sizeof(*rounded));
+}
+
+/* One task packs one tile of one depth block. */
 static void pack_input(const void *argument, int64_t task_index, int thread_index) {
     const MultiplyJob *job = argument;
     int64_t tile = task_index % job->tile_count;
@@ -72,19 +102,27 @@ static void pack_input(const void *argument, int64_t task_index, int thread_inde
     int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - start);
     int64_t first_row = get_tile_start(job, tile);
     int64_t row_count = get_tile_start(job, tile + 1) - first_row;
-    float *packed = job->packed_input + start * job->row_count + first_row * depth;
+    float *packed = get_packed_input(job, start, depth, first_row);
     for (int64_t row = 0; row < row_count; row++) {
         int64_t input_row = job->input_rows ? job->input_rows[first_row + row] : first_row + row;
         const float *input = job->input + input_row * job->depth + start;
-        if (is_quantized(job->format))
+        if (job->format == FORMAT_Q4_8)
+            for (int64_t index = 0; index < depth; index += GROUP_SIZE) {
+                InputGroup *group = (InputGroup *)packed + index / GROUP_SIZE * row_count + row;
+                /* A constant size lets the compiler unroll the loops. */
+                if (depth - index >= GROUP_SIZE) quantize_input_group(input + index, GROUP_SIZE, group);
+                else quantize_input_group(input + index, depth - index, group);
+            }
+        else if (is_quantized(job->format))
             for (int64_t block = 0; block < depth / QUANTIZATION_BLOCK_SIZE; block++)
                 quantize_input_block(input + block * QUANTIZATION_BLOCK_SIZE, job->format,
                                      (InputBlock *)packed + block * row_count + row);
         else if (job->format == FORMAT_BFLOAT16_PAIRS)
-            pack_row_as_pairs(input, depth, row_count, packed + row);
+            pack_row_as_pairs(input, depth, row_count, packed + row * get_run_size(job->format));
         else
-            for (int64_t index = 0; index < depth; index++)
-                packed[index * row_count + row] = input[index];
+            for (int64_t index = 0; index < depth; index += INPUT_RUN_SIZE)
+                memcpy(packed + index * row_count + row * INPUT_RUN_SIZE, input + index,
+                       INPUT_RUN_SIZE * sizeof(float));
     }
 }
 
@@ -92,6 +130,7 @@ static void pack_input(const void *argument, int64_t task_index, int thread_inde
 INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixFormat format) {
     uintptr_t prefetch_address = tile->prefetch_address;
     const bool is_summing = can_sum_in_tile(row_count, format) && tile->checksum;
+    const int run_size = get_run_size(format);
     WordVector word_sums = {0};
     for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
         Vector low_sums[TILE_ROW_COUNT], high_sums[TILE_ROW_COUNT];
@@ -103,42 +142,53 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
         const float *input = tile->input;
         const uint16_t *weights =
             (const uint16_t *)tile->weights + (format == FORMAT_FLOAT16 ? column : 2 * column);
-#define ACCUMULATE(operation, low_weights, high_weights)                \
-    do {                                                                \
-        Vector low = low_weights, high = high_weights;                  \
-        UNROLL for (int row = 0; row < row_count; row++) {              \
-            Vector value = broadcast_value(*input++);                   \
-            low_sums[row] = operation(value, low, low_sums[row]);       \
-            high_sums[row] = operation(value, high, high_sums[row]);    \
-        }                                                               \
+#define ACCUMULATE(operation, offset, low_weights, high_weights)            \
+    do {                                                                    \
+        Vector low = low_weights, high = high_weights;                      \
+        UNROLL for (int row = 0; row < row_count; row++) {                  \
+            Vector value = broadcast_value(input[row * run_size + offset]); \
+            low_sums[row] = operation(value, low, low_sums[row]);           \
+            high_sums[row] = operation(value, high, high_sums[row]);        \
+        }                                                                   \
     } while (0)
-        for (int64_t index = 0; index < tile->depth; index += 2) {
-            const uint16_t *second = weights + get_panel_bytes(format, 1) / 2;
-            UNROLL for (int line = 0; line < count_prefetches(format, 2); line++) {
-                __builtin_prefetch((const void *)prefetch_address, 0, 2);
-                prefetch_address += tile->prefetch_step;
-            }
-            if (is_summing)
-                word_sums += sum_lines((const uint8_t *)(weights + (format == FORMAT_FLOAT16) * column),
-                                       get_panel_bytes(format, 2));
-            if (format == FORMAT_FLOAT32) {
-                ACCUMULATE(multiply_add, load_vector(weights), load_vector(weights + 2 * HALF_PANEL));
-                ACCUMULATE(multiply_add, load_vector(second), load_vector(second + 2 * HALF_PANEL));
-            } else if (format == FORMAT_FLOAT16) {
-                ACCUMULATE(multiply_add, load_float16(weights), load_float16(weights + HALF_PANEL));
-                ACCUMULATE(multiply_add, load_float16(second), load_float16(second + HALF_PANEL));
-            } else if (format == FORMAT_BFLOAT16) {
-                ACCUMULATE(multiply_add, load_even_bfloat16(weights), load_odd_bfloat16(weights));
-                ACCUMULATE(multiply_add, load_even_bfloat16(second), load_odd_bfloat16(second));
-            } else {
+        for (int64_t start = 0; start < tile->depth; start += INPUT_RUN_SIZE) {
+            PRAGMA(GCC unroll 1) for (int index = 0; index < INPUT_RUN_SIZE; index += 2) {
+                const uint16_t *second = weights + get_panel_bytes(format, 1) / 2;
+                UNROLL for (int line = 0; line < count_prefetches(format, 2); line++) {
+                    __builtin_prefetch((const void *)prefetch_address, 0, 2);
+                    prefetch_address += tile->prefetch_step;
+                }
+                if (is_summing)
+                    word_sums +=
+                        sum_lines((const uint8_t *)(weights + (format == FORMAT_FLOAT16) * column),
+                                  get_panel_bytes(format, 2));
+                if (format == FORMAT_FLOAT32) {
+                    ACCUMULATE(multiply_add, 0, load_vector(weights),
+                               load_vector(weights + 2 * HALF_PANEL));
+                    ACCUMULATE(multiply_add, 1, load_vector(second),
+                               load_vector(second + 2 * HALF_PANEL));
+                } else if (format == FORMAT_FLOAT16) {
+                    ACCUMULATE(multiply_add, 0, load_float16(weights),
+                               load_float16(weights + HALF_PANEL));
+                    ACCUMULATE(multiply_add, 1, load_float16(second),
+                               load_float16(second + HALF_PANEL));
+                } else if (format == FORMAT_BFLOAT16) {
+                    ACCUMULATE(multiply_add, 0, load_even_bfloat16(weights),
+                               load_odd_bfloat16(weights));
+                    ACCUMULATE(multiply_add, 1, load_even_bfloat16(second), load_odd_bfloat16(second));
+                } else {
 #ifdef HAS_PAIR_INSTRUCTION
-                ACCUMULATE(multiply_add_pairs, load_vector(weights), load_vector(second));
+                    ACCUMULATE(multiply_add_pairs, 0, load_vector(weights), load_vector(second));
 #else
-                ACCUMULATE(multiply_add, load_odd_bfloat16(weights), load_odd_bfloat16(second));
-                ACCUMULATE(multiply_add, load_even_bfloat16(weights), load_even_bfloat16(second));
+                    ACCUMULATE(multiply_add, 1, load_odd_bfloat16(weights), load_odd_bfloat16(second));
+                    ACCUMULATE(multiply_add, 0, load_even_bfloat16(weights),
+                               load_even_bfloat16(second));
 #endif
+                }
+                weights += get_panel_bytes(format, 2) / 2;
+                input += 2 * run_size / INPUT_RUN_SIZE;
             }
-            weights += get_panel_bytes(format, 2) / 2;
+            input += (row_count - 1) * run_size;
         }
         UNROLL for (int row = 0; row < row_count; row++) {
             store_vector(sums + row * PANEL_COLUMN_COUNT, low_sums[row]);
@@ -147,12 +197,6 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
     }
     if (is_summing) *tile->checksum = fold_words(word_sums);
 }
-
-#define SWITCH_ROW_COUNT(CASE)                          \
-    switch (row_count) {                                \
-        CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) \
-        CASE(7) CASE(8) CASE(9) CASE(10) CASE(11) CASE(12) \
-    }
 
 static __attribute__((noinline)) void dispatch_tile(Tile tile, int64_t row_count,
                                                     MatrixFormat format) {
@@ -184,108 +228,4 @@ static __attribute__((noinline)) void dispatch_quantized_tile(Tile tile, int64_t
         else select_quantized_tile(&tile, count, FORMAT_Q4_K);                                \
         break;
     SWITCH_ROW_COUNT(QUANTIZED_TILE_CASE)
-}
-
-/* Only a probe layer stores fewer panels than it multiplies. */
-INLINE int64_t get_stored_panel(const MultiplyJob *job, int64_t panel) {
-    return (job->first_panel + panel) % job->stored_panel_count;
-}
-
-INLINE const uint8_t *get_weights(const MultiplyJob *job, int64_t panel, int64_t start) {
-    return job->panels + get_stored_panel(job, panel) * get_panel_bytes(job->format, job->depth) +
-           get_panel_bytes(job->format, start);
-}
-
-/* Adds one depth block of one panel to the sums of the tiles from first_tile to end_tile. Each pass
- * over the block prefetches a share of next_weights. Returns the block's checksum. */
-INLINE uint64_t multiply_depth_block(const MultiplyJob *job, int64_t first_tile, int64_t end_tile,
-                                     int64_t panel, int64_t start, const uint8_t *next_weights,
-                                     float *sums) {
-    int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - start);
-    int64_t tile_pass_count = HALF_PANEL / LANE_COUNT;
-    int64_t pass_count = (end_tile - first_tile) * tile_pass_count;
-    int64_t prefetch_step =
-        divide_rounding_up(get_panel_bytes(job->format, DEPTH_BLOCK_SIZE),
-                           count_prefetches(job->format, DEPTH_BLOCK_SIZE) * pass_count);
-    const uint8_t *weights = get_weights(job, panel, start);
-    /* A single pass in address order needs no whole block ahead, which crowds the first-level cache. */
-    if (job->tile_count == 1 && (tile_pass_count == 1 || is_quantized(job->format)))
-        next_weights = weights + (job->format == FORMAT_Q4_K || job->format == FORMAT_Q4_0
-                                      ? NIBBLE_PREFETCH_DISTANCE_BYTES
-                                      : PREFETCH_DISTANCE_BYTES);
-    uint64_t checksum = 0;
-    Tile tile = {NULL, weights, sums, depth, (uintptr_t)next_weights, prefetch_step, NULL};
-    for (int64_t index = first_tile; index < end_tile; index++) {
-        int64_t row = get_tile_start(job, index), row_count = get_tile_start(job, index + 1) - row;
-        tile.input = job->packed_input + start * job->row_count + row * depth;
-        /* The last tile reads the block after all others, so its checksum covers them. */
-        if (index + 1 == end_tile && can_sum_in_tile(row_count, job->format)) tile.checksum = &checksum;
-        if (is_quantized(job->format)) dispatch_quantized_tile(tile, row_count, job->format);
-        else dispatch_tile(tile, row_count, job->format);
-        tile.sums += row_count * PANEL_COLUMN_COUNT;
-        tile.prefetch_address +=
-            prefetch_step * tile_pass_count * count_prefetches(job->format, depth);
-    }
-    return tile.checksum ? checksum : compute_checksum(weights, get_panel_bytes(job->format, depth));
-}
-
-/* Computes panel_count panels for one block of rows. */
-static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_t first_panel,
-                               int64_t panel_count, float *sums) {
-    int64_t first_tile = row_block * job->tile_count / job->row_block_count;
-    int64_t end_tile = (row_block + 1) * job->tile_count / job->row_block_count;
-    int64_t first_row = get_tile_start(job, first_tile);
-    int64_t row_count = get_tile_start(job, end_tile) - first_row;
-    memset(sums, 0, panel_count * row_count * PANEL_COLUMN_COUNT * sizeof(float));
-
-    int64_t end_panel = first_panel + panel_count;
-    uint64_t checksums[MAX_TASK_PANEL_COUNT] = {0};
-    for (int64_t start = 0; start < job->depth; start += DEPTH_BLOCK_SIZE)
-        for (int64_t panel = first_panel; panel < end_panel; panel++) {
-            int64_t next_start = start + DEPTH_BLOCK_SIZE;
-            const uint8_t *next_weights =
-                panel + 1 < end_panel     ? get_weights(job, panel + 1, start)
-                : next_start < job->depth ? get_weights(job, first_panel, next_start)
-                                          : get_weights(job, end_panel, 0);
-            checksums[panel - first_panel] +=
-                multiply_depth_block(job, first_tile, end_tile, panel, start, next_weights,
-                                     sums + (panel - first_panel) * row_count * PANEL_COLUMN_COUNT);
-        }
-    for (int64_t panel = first_panel; panel < end_panel; panel++)
-        if (checksums[panel - first_panel] != job->checksums[get_stored_panel(job, panel)])
-            *job->is_corrupt = true;
-
-    for (int64_t row = 0; row < row_count; row++)
-        for (int64_t panel = 0; panel < panel_count; panel++) {
-            int64_t column = (first_panel + panel) * PANEL_COLUMN_COUNT;
-            int64_t width = get_minimum(PANEL_COLUMN_COUNT, job->column_count - column);
-            int64_t offset = (first_row + row) * job->row_stride + column;
-            const float *source = sums + (panel * row_count + row) * PANEL_COLUMN_COUNT;
-            for (int64_t index = 0; index < width; index++)
-                job->output[offset + index] =
-                    job->addend ? job->addend[offset + index] + source[index] : source[index];
-        }
-}
-
-/* One task computes task_panel_count panels for one block of rows. Several tiles reuse their inputs
- * across those panels. One tile is limited by memory, and reads them in address order.
- *
- * With ranges, each thread reads its own range of panels, so that its prefetches are never wasted,
- * and afterwards takes panels from the other ranges. */
-static void multiply_panels(const void *argument, int64_t task_index, int thread_index) {
-    const MultiplyJob *job = argument;
-    float *sums = job->scratch + thread_index * MULTIPLY_SCRATCH_SIZE;
-    if (!job->range_count) {
-        int64_t first_panel = task_index / job->row_block_count * job->task_panel_count;
-        int64_t end_panel = get_minimum(first_panel + job->task_panel_count, job->panel_count);
-        int64_t step = job->tile_count == 1 ? 1 : end_panel - first_panel;
-        for (int64_t panel = first_panel; panel < end_panel; panel += step)
-            multiply_row_block(job, task_index % job->row_block_count, panel, step, sums);
-        return;
-    }
-    for (int64_t offset = 0; offset < job->range_count; offset++) {
-        PanelRange *range = &job->ranges[(thread_index + offset) % job->range_count];
-        for (int64_t panel; range->next < range->end && (panel = range->next++) < range->end;)
-            multiply_row_block(job, 0, panel, 1, sums);
-    }
 }

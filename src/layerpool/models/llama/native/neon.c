@@ -16,6 +16,7 @@ BEGIN_TARGET("arch=armv8.2-a+dotprod")
 #define LANE_COUNT 4
 #define TILE_ROW_COUNT 8
 #define QUANTIZED_TILE_ROW_COUNT 8
+#define GROUPED_TILE_ROW_COUNT 8
 typedef float32x4_t Vector;
 typedef int32x4_t IntegerVector;
 
@@ -74,6 +75,9 @@ INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) {
 #define load_integers(address) vreinterpretq_s32_u8(vld1q_u8(address))
 #define get_low_nibbles(weights) vandq_s32(weights, vdupq_n_s32(0x0F0F0F0F))
 #define get_high_nibbles(weights) vreinterpretq_s32_u8(vshrq_n_u8(vreinterpretq_u8_s32(weights), 4))
+#define shuffle_bytes(words, indexes) \
+    vreinterpretq_s32_u8(vqtbl1q_u8(vreinterpretq_u8_s32(words), vreinterpretq_u8_s32(indexes)))
+#define add_biased_products add_byte_products
 #define add_nibble_products add_byte_products
 #define finish_nibble_products(sums) (sums)
 

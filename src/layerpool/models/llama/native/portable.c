@@ -14,12 +14,11 @@
 #define LANE_COUNT 4
 #define TILE_ROW_COUNT 6
 #define QUANTIZED_TILE_ROW_COUNT 2
+#define GROUPED_TILE_ROW_COUNT 2
 typedef struct {
     float lanes[LANE_COUNT];
 } Vector;
-typedef struct {
-    int32_t lanes[LANE_COUNT];
-} IntegerVector;
+typedef int32_t IntegerVector __attribute__((vector_size(4 * LANE_COUNT)));
 
 INLINE float decode_float16(uint32_t bits) {
     uint32_t sign = (bits & 0x8000) << 16, magnitude = bits & 0x7FFF;
@@ -37,10 +36,8 @@ INLINE uint16_t encode_float16(float value) {
     return sign | (magnitude - ((127 - 15) << 23) + 0xFFF + (magnitude >> 13 & 1)) >> 13;
 }
 
-#define RETURN_LANES(expression) RETURN_LANES_AS(Vector, expression)
-#define RETURN_INTEGER_LANES(expression) RETURN_LANES_AS(IntegerVector, expression)
-#define RETURN_LANES_AS(type, expression)                                          \
-    type result;                                                                   \
+#define RETURN_LANES(expression)                                                   \
+    Vector result;                                                                 \
     for (int lane = 0; lane < LANE_COUNT; lane++) result.lanes[lane] = expression; \
     return result
 
@@ -116,14 +113,15 @@ INLINE float sum_lanes(Vector vector);
 INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) { RETURN_LANES(sum_lanes(vectors[lane])); }
 
 #define BYTE_WEIGHT_BIAS 0
+#define add_biased_products add_byte_products
 #define add_nibble_products add_byte_products
 #define finish_nibble_products(sums) (sums)
 
-INLINE IntegerVector broadcast_integer(int32_t value) { RETURN_INTEGER_LANES(value); }
+#define add_integers(left, right) ((left) + (right))
+#define get_low_nibbles(weights) ((weights) & 0x0F0F0F0F)
+#define get_high_nibbles(weights) get_low_nibbles((weights) >> 4)
 
-INLINE IntegerVector add_integers(IntegerVector left, IntegerVector right) {
-    RETURN_INTEGER_LANES(left.lanes[lane] + right.lanes[lane]);
-}
+INLINE IntegerVector broadcast_integer(int32_t value) { return (IntegerVector){0} + value; }
 
 INLINE IntegerVector load_integers(const uint8_t *address) {
     IntegerVector result;
@@ -131,12 +129,13 @@ INLINE IntegerVector load_integers(const uint8_t *address) {
     return result;
 }
 
-INLINE IntegerVector get_low_nibbles(IntegerVector weights) {
-    RETURN_INTEGER_LANES(weights.lanes[lane] & 0x0F0F0F0F);
-}
-
-INLINE IntegerVector get_high_nibbles(IntegerVector weights) {
-    RETURN_INTEGER_LANES((uint32_t)weights.lanes[lane] >> 4 & 0x0F0F0F0F);
+/* An index with its high bit set selects zero. */
+INLINE IntegerVector shuffle_bytes(IntegerVector words, IntegerVector indexes) {
+    const uint8_t *source = (const uint8_t *)&words;
+    uint8_t *bytes = (uint8_t *)&indexes;
+    for (int index = 0; index < 4 * LANE_COUNT; index++)
+        bytes[index] = bytes[index] & 0x80 ? 0 : source[bytes[index] & 15];
+    return indexes;
 }
 
 /* Adds the products of each lane's four signed bytes. */
@@ -144,11 +143,11 @@ INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights
                                        IntegerVector inputs) {
     const signed char *left = (const signed char *)&weights, *right = (const signed char *)&inputs;
     for (int index = 0; index < 4 * LANE_COUNT; index++)
-        sums.lanes[index / 4] += left[index] * right[index];
+        sums[index / 4] += left[index] * right[index];
     return sums;
 }
 
-INLINE Vector convert_integers(IntegerVector vector) { RETURN_LANES((float)vector.lanes[lane]); }
+INLINE Vector convert_integers(IntegerVector vector) { RETURN_LANES((float)vector[lane]); }
 
 INLINE Vector load_unsigned_bytes(const uint8_t *address) { RETURN_LANES(address[lane]); }
 

@@ -13,9 +13,10 @@
 #include "attention.h"
 #include "fitting.h"
 #include "multiply.h"
+#include "panels.h"
 
 const InstructionSet INSTRUCTION_SET = {
-    TILE_ROW_COUNT, QUANTIZED_TILE_ROW_COUNT, pack_input,    multiply_panels, normalize_rows,
-    gate_rows,      store_token,              attend_tokens, fit_blocks,      compute_checksum,
-    apply_softmax,
+    TILE_ROW_COUNT, QUANTIZED_TILE_ROW_COUNT, GROUPED_TILE_ROW_COUNT,
+    pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
+    fit_steps, compute_checksum, apply_softmax,
 };

@@ -15,6 +15,8 @@ typedef struct {
     int32_t correction; /* cancels the bias that makes the weights unsigned */
 } InputBlock;
 
+_Static_assert(sizeof(InputBlock) == INPUT_BLOCK_BYTES, "get_packed_size depends on it");
+
 INLINE void quantize_input_block(const float *input, MatrixFormat format, InputBlock *block) {
     uint32_t max_bits = 0; /* integer comparisons also order infinity and NaN */
     for (int index = 0; index < QUANTIZATION_BLOCK_SIZE; index++) {

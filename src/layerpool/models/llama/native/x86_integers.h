@@ -1,5 +1,5 @@
-/* The integer operations of quantized.h on x86-64. INTRINSIC adds the prefix of the vector width,
- * and BITWISE the suffix too. A lane holds four weights or four inputs. */
+/* The integer operations of quantized.h and grouped.h on x86-64. INTRINSIC adds the prefix of the
+ * vector width, and BITWISE the suffix too. A lane holds four weights or four inputs. */
 
 #define broadcast_integer INTRINSIC(set1_epi32)
 #define add_integers INTRINSIC(add_epi32)
@@ -7,6 +7,8 @@
 #define load_integers(address) BITWISE(loadu)((const void *)(address))
 #define get_low_nibbles(weights) BITWISE(and)(weights, INTRINSIC(set1_epi8)(15))
 #define get_high_nibbles(weights) get_low_nibbles(INTRINSIC(srli_epi32)(weights, 4))
+#define multiply_halves INTRINSIC(madd_epi16)
+#define shuffle_bytes INTRINSIC(shuffle_epi8)
 
 #ifdef DOT_PRODUCT_INSTRUCTION
 /* Assembly, because GCC copies and spills the sums around the intrinsic. */
@@ -21,10 +23,21 @@ INLINE IntegerVector add_unsigned_products(IntegerVector sums, IntegerVector wei
 #define BYTE_WEIGHT_BIAS 128
 #define add_byte_products(sums, weights, inputs) \
     add_unsigned_products(sums, BITWISE(xor)(weights, INTRINSIC(set1_epi8)(-128)), inputs)
+#define add_biased_products add_unsigned_products
+#define multiply_nibbles(weights, inputs) add_unsigned_products(broadcast_integer(0), weights, inputs)
+#define multiply_by_steps INTRINSIC(mullo_epi32)
+#define STEP_ZERO_MASK 0x80808000
+#define SUMS_LEVELS(row_count, is_unpacked) (!(is_unpacked) && (row_count) <= 6)
 #define add_nibble_products add_unsigned_products
 #define finish_nibble_products(sums) (sums)
 #else
+#define HAS_HALF_SUMS
 #define BYTE_WEIGHT_BIAS 0
+#define multiply_nibbles INTRINSIC(maddubs_epi16)
+#define add_biased_products add_byte_products
+#define multiply_by_steps multiply_halves
+#define STEP_ZERO_MASK 0x80008000
+#define SUMS_LEVELS(row_count, is_unpacked) true
 #define add_adjacent_halves(vector) INTRINSIC(madd_epi16)(vector, INTRINSIC(set1_epi16)(1))
 
 /* Keeps GCC from reordering a block's additions, for which it would spill the products. */

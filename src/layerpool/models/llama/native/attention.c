@@ -1,0 +1,146 @@
+/* Divides attention into tasks. */
+#include <stdlib.h>
+#include <string.h>
+
+#include "library.h"
+
+#define TASK_QUERY_COUNT 16 /* unless one key-value head has more */
+
+/* A head's keys are an entry apart, often a page or more, so that each read of one misses the TLB.
+ * A prompt chunk whose tiles would read them repeatedly first copies them into one array. */
+#define MIN_GATHERED_QUERY_COUNT (TILED_QUERY_COUNT + 1)
+#define MIN_GATHERED_KEY_COUNT 256
+#define GATHERED_BYTES (4 << 20) /* of the heads that are copied together, unless threads need more */
+
+/* Returns the number of tokens from first on that belong to one sequence. */
+static int64_t count_sequence_tokens(const AttentionJob *job, int64_t first, int64_t end) {
+    int64_t count = 1;
+    while (first + count < end && job->token_rows[first + count] == job->token_rows[first]) count++;
+    return count;
+}
+
+static bool has_valid_blocks(const AttentionJob *job, int64_t first, int64_t count,
+                             int64_t block_count) {
+    int64_t position = job->token_positions[first + count - 1];
+    if (job->token_positions[first] < 0 || position / BLOCK_TOKEN_COUNT >= job->table_width)
+        return false;
+    const int32_t *table = job->block_tables + job->token_rows[first] * job->table_width;
+    for (int64_t index = 0; index <= position / BLOCK_TOKEN_COUNT; index++)
+        if (table[index] < 0 || table[index] >= block_count) return false;
+    return true;
+}
+
+static int64_t get_task_token_count(const AttentionJob *job) {
+    return get_maximum(1, TILED_QUERY_COUNT * job->key_head_count / job->query_head_count);
+}
+
+/* Appends the tasks of range, each with up to max_head_count heads, and sizes their scratch memory. */
+static void append_tasks(AttentionJob *job, AttentionTask range, int64_t max_head_count) {
+    int64_t group_size = job->query_head_count / job->key_head_count;
+    int64_t token_count = get_minimum(range.token_count, get_task_token_count(job));
+    /* A decode task takes adjacent heads, so that it reads long runs of each cache entry. */
+    int64_t head_count =
+        get_minimum(max_head_count, divide_rounding_up(TASK_QUERY_COUNT, token_count * group_size));
+    for (int64_t head = 0; head < range.head_count; head += head_count)
+        for (int64_t token = 0, count; token < range.token_count; token += count) {
+            count = range.token_count - token;
+            /* 32 + 32 queries are faster than 48 + 16. */
+            if (count > token_count) count = 3 * count <= 4 * token_count ? count / 2 : token_count;
+            job->tasks[job->task_count++] = (AttentionTask){
+                range.first_token + token, count, range.first_head + head,
+                get_minimum(head_count, range.head_count - head)};
+        }
+    /* A tile pads its queries to whole vectors, and reads a few scores beyond the last key's. */
+    int64_t query_count = round_up(head_count * token_count * group_size, REDUCTION_LANE_COUNT);
+    int64_t key_count =
+        round_up(job->token_positions[range.first_token] + range.token_count, KEY_GROUP_SIZE);
+    job->scratch_size = get_maximum(job->scratch_size, query_count * (key_count + 1));
+}
+
+/* One task copies one block. */
+static void gather_block(const void *argument, int64_t block, int thread_index) {
+    const AttentionJob *job = argument;
+    const GatheredHeads *heads = &job->gathered;
+    int64_t end = get_minimum((block + 1) * BLOCK_TOKEN_COUNT, heads->key_count);
+    for (int is_value = 0; is_value < 2; is_value++)
+        for (int64_t position = block * BLOCK_TOKEN_COUNT; position < end; position++) {
+            const uint16_t *entry =
+                get_cache_entry(job, job->token_rows[job->tasks->first_token], position);
+            for (int64_t head = heads->first_head; head < heads->first_head + heads->head_count; head++)
+                memcpy(get_gathered_entry(job, head, position, is_value),
+                       entry + (is_value * job->key_head_count + head) * job->head_size,
+                       job->head_size * sizeof(uint16_t));
+        }
+}
+
+static Status run_attention_tasks(Context *context, AttentionJob *job) {
+    if (!job->task_count) return STATUS_OK;
+    GatheredHeads *heads = &job->gathered;
+    int64_t scratch_size = context->thread_count * job->scratch_size;
+    job->scratch = reserve_workspace(
+        context, scratch_size * sizeof(float) +
+                     2 * heads->head_count * heads->key_count * job->head_size * sizeof(uint16_t));
+    if (!job->scratch) return STATUS_OUT_OF_MEMORY;
+    heads->entries = (uint16_t *)(job->scratch + scratch_size);
+    if (heads->head_count)
+        run_preemptible_tasks(context, gather_block, job,
+                              divide_rounding_up(heads->key_count, BLOCK_TOKEN_COUNT));
+    run_preemptible_tasks(context, context->instruction_set->attend_tokens, job, job->task_count);
+    return STATUS_OK;
+}
+
+/* Uses the free part of the tasks of job, which is a copy. */
+static Status attend_gathered_heads(Context *context, AttentionJob job, int64_t first, int64_t count) {
+    int64_t key_count = job.token_positions[first] + count;
+    int64_t head_task_count = divide_rounding_up(count, get_task_token_count(&job));
+    int64_t max_head_count =
+        get_maximum(GATHERED_BYTES / (2 * key_count * job.head_size * sizeof(uint16_t)),
+                    divide_rounding_up(4 * context->thread_count, head_task_count));
+    job.tasks += job.task_count;
+    for (int64_t head = 0; head < job.key_head_count; head += max_head_count) {
+        int64_t head_count = get_minimum(max_head_count, job.key_head_count - head);
+        job.gathered = (GatheredHeads){NULL, head, head_count, key_count};
+        job.task_count = job.scratch_size = 0;
+        append_tasks(&job, (AttentionTask){first, count, head, head_count}, 1);
+        RETURN_IF_FAILED(run_attention_tasks(context, &job));
+    }
+    return STATUS_OK;
+}
+
+static Status attend_sequences(Context *context, AttentionJob *job, int64_t token_count) {
+    int64_t max_head_count = get_maximum(1, token_count * job->key_head_count / context->thread_count);
+    for (int64_t first = 0, count; first < token_count; first += count) {
+        count = count_sequence_tokens(job, first, token_count);
+        if (count * job->query_head_count >= MIN_GATHERED_QUERY_COUNT * job->key_head_count &&
+            job->token_positions[first] + count >= MIN_GATHERED_KEY_COUNT)
+            RETURN_IF_FAILED(attend_gathered_heads(context, *job, first, count));
+        else
+            append_tasks(job, (AttentionTask){first, count, 0, job->key_head_count}, max_head_count);
+    }
+    return run_attention_tasks(context, job);
+}
+
+EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cache,
+                            const float *frequencies, const int64_t *token_rows,
+                            const int64_t *token_positions, const int32_t *block_tables,
+                            float *output, int64_t token_count, int64_t block_count,
+                            int64_t table_width, int64_t query_head_count, int64_t key_head_count,
+                            int64_t head_size) {
+    if (!token_count) return STATUS_OK;
+    AttentionJob job = {
+        .projections = projections, .cache = cache, .frequencies = frequencies, .output = output,
+        .token_rows = token_rows, .token_positions = token_positions, .block_tables = block_tables,
+        .table_width = table_width, .query_head_count = query_head_count,
+        .key_head_count = key_head_count, .head_size = head_size,
+    };
+    for (int64_t first = 0, count; first < token_count; first += count) {
+        count = count_sequence_tokens(&job, first, token_count);
+        if (!has_valid_blocks(&job, first, count, block_count)) return STATUS_INVALID_BLOCK;
+    }
+    job.tasks = malloc(token_count * key_head_count * sizeof(AttentionTask));
+    if (!job.tasks) return STATUS_OUT_OF_MEMORY;
+    run_preemptible_tasks(context, context->instruction_set->store_token, &job, token_count);
+    Status status = attend_sequences(context, &job, token_count);
+    free(job.tasks);
+    return status;
+}
