@@ -20,7 +20,6 @@ from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
 from tests.promises.accounting_checker import check_accounting_history, summarize_accounting_history
-from tests.promises.accounting_recorder import AccountingRecorder
 from tests.promises.api_checker import check_api_history, summarize_api_history
 from tests.promises.checker import check_history, summarize_history
 from tests.promises.driver import Driver, get_newest_status, poll_until, wait_for_service
@@ -28,6 +27,11 @@ from tests.promises.feature_checker import check_feature_history, summarize_feat
 from tests.promises.history import History, read_history, write_history
 from tests.promises.pool import FaultyPool
 from tests.promises.recorder import PROMPT_MARKER
+from tests.promises.reservation_checker import (
+    check_reservation_history,
+    summarize_reservation_history,
+)
+from tests.promises.reservation_recorder import ReservationRecorder
 from tests.promises.soak import run_soak, summarize_samples
 
 DEFAULT_MODEL = ModelTable(
@@ -53,7 +57,7 @@ FORBIDDEN_LOG_TEXTS = {
 def create_recorder(cluster, history, options):
     load = options.concurrency, options.text_concurrency, options.max_output_tokens
     history.coordinator_names = list(cluster.coordinators)
-    return AccountingRecorder(
+    return ReservationRecorder(
         cluster,
         history,
         options.seed,
@@ -63,6 +67,7 @@ def create_recorder(cluster, history, options):
         schema_concurrency=options.schema_concurrency,
         burst_size=options.burst_size,
         has_accounting=options.accounting,
+        reader_concurrency=options.reader_concurrency,
     )
 
 
@@ -199,6 +204,12 @@ def parse_arguments(arguments):
             "--schema-concurrency", type=int, default=0, help="clients with schemas and penalties"
         )
         command.add_argument(
+            "--reader-concurrency",
+            type=int,
+            default=0,
+            help="clients whose streams have a daily limit, several readers and closed resumes",
+        )
+        command.add_argument(
             "--burst-size",
             type=int,
             default=0,
@@ -274,9 +285,11 @@ def main(arguments=None):
     history = read_history(options.output_directory)
     violations = check_history(history, options.model) + check_api_history(history, options.model)
     violations += check_feature_history(history) + check_accounting_history(history)
+    violations += check_reservation_history(history, options.model)
     violations.sort(key=lambda violation: violation.time_s)
     summary = summarize_history(history) | summarize_api_history(history)
     summary |= summarize_feature_history(history) | summarize_accounting_history(history)
+    summary |= summarize_reservation_history(history)
     summary["violation_count"] = len(violations)
     (options.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
     print(json.dumps(summary), *summarize_samples(options.output_directory), sep="\n")

@@ -74,7 +74,7 @@ class Injection:
     """One fault's access to the pool. Two faults of a round never claim the same host."""
 
     def __init__(self, driver, fault, seed, claims):
-        self.pool, self.history = driver.pool, driver.history
+        self.pool, self.history, self.recorder = driver.pool, driver.history, driver.recorder
         self.generator = random.Random(seed)
         self.workers, self.coordinators = driver.workers, self.pool.spec.coordinator_names
         self.layer_bytes = max(layer.size_bytes for layer in self.pool.model.manifest.layers)

@@ -312,11 +312,31 @@ def roll_back_store(injection):
     injection.pool.confirm_store("--replace")
 
 
+def kill_during_admissions(injection, is_ledger_victim, is_ledger_gateway):
+    """The victim is the ledger's coordinator, or else the gateway that has the admissions."""
+    pool, generator, ledgers = injection.pool, injection.generator, injection.list_hosts("ledger")
+    other = generator.choice([x for x in injection.coordinators if x not in ledgers] or ledgers)
+    host = injection.claim_host("ledger" if is_ledger_victim else other)
+    url = pool.urls[injection.coordinators.index(host if is_ledger_gateway else other)]
+    injection.recorder.interrupt_admissions(generator, url, partial(pool.pause_host, host))
+    with disable_hosts(injection, [host], "keep"):
+        injection.hold_fault()
+
+
 OPTIONAL_FAULTS = {  # run alone, and only if `--kinds` names them
     "long_throttle": partial(move_layers, is_drain=False, throttle_duration_s=25),
     "prompt_drain": partial(move_layers, is_drain=True, role="prompt_owner"),
     "kill_prompt_owner": partial(disable_host, role="prompt_owner", method="keep"),
     "lost_cache": kill_cache_holders,
+    "kill_admission_gateway": partial(
+        kill_during_admissions, is_ledger_victim=False, is_ledger_gateway=False
+    ),
+    "kill_admission_ledger": partial(
+        kill_during_admissions, is_ledger_victim=True, is_ledger_gateway=False
+    ),
+    "kill_admission_both": partial(
+        kill_during_admissions, is_ledger_victim=True, is_ledger_gateway=True
+    ),
 }
 
 

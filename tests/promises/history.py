@@ -110,6 +110,26 @@ class KeyUsage(msgspec.Struct):
     stored_counts: tuple[int, int, int] | None = None  # requests, prompt and output tokens
 
 
+class LimitedKey(msgspec.Struct):
+    """An API key with a daily limit, and its streams or its one background response."""
+
+    key_id: str
+    key_index: int
+    daily_limit: int
+    has_room: bool  # for all of its requests
+    requests: list[Request] = []
+    stored_counts: tuple[int, int, int] = (0, 0, 0)  # as in `KeyUsage`
+    probe_result: int | str | None = None  # the token count or error code of a last request
+    background_exchange: Exchange | None = None  # its `ending` is done if its body has arrived
+    response_id: str | None = None
+    response_usage: dict | None = None
+    poll_count: int = 0  # after the last fault, until the response had its usage
+
+    @property
+    def has_admission(self):
+        return bool(self.response_id or any(request.request_id for request in self.requests))
+
+
 class Deletion(msgspec.Struct):
     """A response whose `DELETE` got a 200."""
 
@@ -172,6 +192,7 @@ class History(msgspec.Struct):
     idle_pool_requests: list[Request] = []  # sent after the audit
     keys: list[KeyRecord] = []
     key_usages: list[KeyUsage] = []
+    limited_keys: list[LimitedKey] = []
     deletions: list[Deletion] = []
     deletion_requests: list[Request] = []  # that create the responses for `deletions`
     coordinator_names: list[str] = []
