@@ -184,7 +184,7 @@ class SqliteStore:
     ) -> int | None:
         validate_commit(puts, deletes, expected_revisions)
         encoded_puts = [(key.encode(), bytes(value)) for key, value in puts.items()]
-        encoded_deletes = [(key.encode(),) for key in deletes]
+        encoded_deletes = [key.encode() for key in deletes]
         conditions = [(key.encode(), revision) for key, revision in expected_revisions.items()]
 
         def apply_commit() -> int | None:
@@ -207,7 +207,9 @@ class SqliteStore:
                     f"INSERT OR REPLACE INTO entries VALUES {placeholders}",
                     [column for row in rows for column in row],
                 )
-            self._connection.executemany("DELETE FROM entries WHERE key = ?", encoded_deletes)
+            if encoded_deletes:
+                placeholders = ", ".join("?" * len(encoded_deletes))
+                execute(f"DELETE FROM entries WHERE key IN ({placeholders})", encoded_deletes)
             return revision
 
         # Reads run after the writes that were submitted before them, so they include this one.

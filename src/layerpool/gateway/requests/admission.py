@@ -24,6 +24,7 @@ from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.fair_executor import FairExecutor
 
 ADMISSION_THREAD_COUNT, KEY_ADMISSION_THREAD_COUNT = 8, 2
+MAX_JOB_ADMISSION_COUNT = 32  # that a thread takes from one key's backlog at once
 MAX_KEY_ADMISSION_COUNT = 1024  # requests of one key that wait for their tokenization
 MAX_RECORD_BYTES = 8 * 2**20
 MAX_REQUEST_BYTES = 24 * 2**20  # of the records of all choices, which share one frame
@@ -35,7 +36,9 @@ class Admissions:
         self._context = registry.context
         self._backend = registry.context.backend
         self._refused_key_ids: set[str] = set()  # whose last request has reached a limit
-        self.threads = FairExecutor(ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT)
+        self.threads = FairExecutor(
+            ADMISSION_THREAD_COUNT, "admission", KEY_ADMISSION_THREAD_COUNT, MAX_JOB_ADMISSION_COUNT
+        )
 
     async def admit_request(
         self,
