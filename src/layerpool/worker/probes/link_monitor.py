@@ -33,9 +33,8 @@ PROBE_TIMEOUT_S = 3.0
 SAMPLE_COUNT = 3
 PEER_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the estimate; other peers are probed at once after such a sample
-BUSY_DOWNLOAD_S = (
-    0.024  # of the estimate; the only one on a busy link, unless it takes half of that
-)
+BUSY_RATIO = 0.7  # of the estimate; with that much traffic, one download replaces a probe
+BUSY_DOWNLOAD_S = 0.024  # by the estimate; a probe follows if it takes BUSY_RATIO of that
 TRAFFIC_INTERVAL_S = 2.0
 TRAFFIC_SAMPLE_COUNT = 3  # their mean counts, since a large frame is counted at once
 
@@ -101,7 +100,7 @@ class LinkMonitor:
     @property
     def _is_busy(self) -> bool:
         """Whether the traffic confirms the estimate. A probe would get only a share of the link."""
-        return bool(self._samples) and self._carried_rate >= SLOWDOWN_RATIO * self._probed_rate
+        return bool(self._samples) and self._carried_rate >= BUSY_RATIO * self._probed_rate
 
     def record_traffic(self) -> None:
         if get_time_s() - self._counters[-1][0] >= TRAFFIC_INTERVAL_S:
@@ -173,7 +172,7 @@ class LinkMonitor:
         async with self._endpoint.connect(address, "weights") as connection:
             start_s = get_time_s()
             await request_download(connection, size_bytes)
-            return get_time_s() - start_s < size_bytes / rate / 2 + self._link.round_trip_s
+            return get_time_s() - start_s < BUSY_RATIO * size_bytes / rate + self._link.round_trip_s
 
     async def _check_estimate(self, peers: list[Address]) -> None:
         """Lower the estimate, unless a peer or the traffic confirms it.

@@ -1,0 +1,36 @@
+# More sources for caches and weights
+
+## Problem
+
+Only owners sent a cache, so a paused or throttled owner was the bottleneck of its own departure. A cold start used one source, for 1,455 s. A joiner
+got its first layer at 25 MB/s from the one decode owner that had it.
+
+## Caches
+
+A follower already pulls explicit ranges, and divides them among its sources. A standby is one more source that never pushes. Its entries came from owners under unrevoked
+epochs, and have passed the same fences, which is also why it may take over. So its answer needs only a stamp of an unrevoked epoch, and the leader's word that it is a source.
+The leader's copy queue selects it, since only the leader knows who is warm and whose link is free. The owners stay sources of a lower rank, so an unreachable standby costs nothing.
+
+## Cold start
+
+Each origin admitted one recipient for a layer. Four of them could have admitted four recipients, and sent the layer four times. Now all recipients ask the same one first, and
+only the admitted one goes on to the others.
+
+24 idle desktops with empty disks, three coordinators and an origin (simulated, one run): **348 s**, with 35 GB from each source. The roofline is 295 s.
+
+## Measurements
+
+A simulated pool of eight with 28 layers and 220 streams, in 160 s with a throttle, a joiner and a drain. Points of `work_ratio` over six seeds, with the standard error.
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Standbys as sources, with the changes of [full-links.md](full-links.md) and [data-path.md](data-path.md) | +4.8 ± 2.2; 5 seeds better | Yes |
+| Of that: urgent copies take 60% at a decode node, not 80% | +2.0 ± 1.9; 5 better | Yes |
+| A layer's weights before its cache | -0.6 ± 0.8 | No |
+
+Standbys as sources were not measured alone.
+
+## Disks
+
+Prefetching all layers under load cost 2%. A busy worker now takes one distant layer after each 5 minutes without a new holding, which fills a disk in about a working day (calculated), and never
+starts one in a disturbed pool. A paused worker still prefetches nothing: its owner has asked for the desktop back, and the documents of all releases promise that.

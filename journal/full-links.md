@@ -1,0 +1,63 @@
+# A full link is a measurement
+
+## Problem
+
+After three ports of `slow-ports.toml` dropped to 100 Mb/s, their workers reported 1 Gb/s for about a minute ([warm-up.md](warm-up.md) has the chain).
+Every limit on copies and pushes was then ten times too high, the planner saw no reason to move, and streams paused for 5 to 12 s in simulation.
+
+## The estimate
+
+| Option | Result |
+| --- | --- |
+| The kernel's round trip or delivery rate | Not built. Only Linux gives it to Python, and most office desktops run Windows. |
+| The queueing delay of heartbeats | Not built. With `fq_codel`, a sparse flow sees no queue at its own host. |
+| The leader attributes late paths to ports | Not built. Its evidence would have to cross the full link first. |
+| **Late frames start a check at both ends** | The slow end's estimate falls 1 to 2 s after the event, and the other end confirms its own within 0.03 s (simulated). |
+
+A microbatch carries its sender's time, and the fastest frame of a connection defines a delay of zero. Lateness decides nothing by itself, because a CPU quota, a freeze or the
+other end's port cause it too. The check counts time only while the event loop runs. `test_a_cpu_quota_lowers_no_estimate` failed at a quota of 10% until a low
+periodic probe got the same test.
+
+### What went wrong on the way
+
+Each row was found in a trace of the bytes on one link, by class and second.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A decode step took 3 s to cross a slow port, and no check started | It waited behind prompt chunks of 0.75 s each **on the same connection** | A connection for each route |
+| The slow end did not check for up to 9 s | Its periodic probe was running on the full link | Checks and probes are separate tasks |
+| Estimates of 200% | Bytes in socket buffers counted as carried, and the scheduler then let more in | The sockets' backlog is subtracted, and a push connection's is at most 50 ms |
+| Estimates of 135%, and healthy ports at 98% during copies | The highest of three windows or probes, and then the upper quartile of all workers | The mean of 6 s, and the median of the ordinary workers |
+| **Probes took 10 to 60% of a slow port** | Low results on a full link started further probes, and checks kept the fast link's download size | Traffic of half the estimate replaces both, but for one download that looks for a recovery. Probes then took 0 to 11%. |
+| At a cold start no limit applied | Workers probed only owners, and the first plan has none | Any eight members are the peers until then |
+
+A wrong guess: that the activations need a rule that delays copies whenever they are late. With separate connections and an unbiased estimate, none was needed.
+
+## Results
+
+Simulated, with the default hardware.
+
+| `test_full_link.py`, 16 slowdowns | Longest pause, from 30 s after the slowdown |
+| --- | --- |
+| The check and the order of shedding alone | 4 seeds over 3 s, up to 4.0 s. Two seeds paused for 11 and 13 s in the first 20 s. |
+| With separate connections, unbiased estimates and 60% for urgent copies | Five seeds, with those four: at most 1.4 s, and 2.8 s in the first 20 s |
+
+A pool of six with 24 layers and 56 streams, in which two ports drop to 100 Mb/s. It made about 480 tokens/s before.
+
+| Version | Tokens/s afterwards, by seed | Longest pauses |
+| --- | --- | --- |
+| Release 0.4.0 with the request ledger, 55 s | 32, 23 and 33% of the ceiling | 4.8, 9.6, 1.7 s |
+| The check and separate connections, 90 s | 95, 97, 99, 99 | 2.8, 1.7, 3.5, 2.1 s |
+| Without the probes' traffic | 119, 297, 127, 123 | 7.1, 0.8, 2.7, 3.2 s |
+| With the planner's handling of slow ports; seeds 1, 3 and 4 | 250, 132, 237 | 1.2, 1.4, 2.4 s |
+
+The long pauses of the third row were cutovers to or from a slow port, whose new owner lacked up to 2% of the cache.
+
+**What limits it:** a layer whose only warm caches are behind slow ports must cross one. In `slow-ports.toml` that is 0.7 GB, or a minute of the whole port for each layer.
+
+## Uplinks
+
+The leader counts the copies that cross each labelled uplink, and gives each recipient an equal part of half of it. The share for the pipeline's own traffic is a
+constant, from the 25 MB/s that a plan by switches sent in a simulation; nothing measures it. A first share of 80% for a stopped pipeline had no effect, because of the last row above.
+
+An uplink without labels has no limit. A late frame pauses the prefetches at both ends for 5 s. That rule's gain was not measured.
