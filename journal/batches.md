@@ -82,3 +82,46 @@ The wrong guess was that a bounded window bounds the memory: caches that are bou
 
 Of 48 variants of an input file, those of encoding, line endings and blank lines gave the same answers. JSON that is not JSON Lines is refused with its line.
 `max_tokens: 5.0` fails its line, as it does at the endpoint.
+
+## An independent check
+
+A tester (a model) that had not read the code recorded clients on real processes, on two cores. Each job had its own key, so that its charge could be
+compared exactly. It checked one result for each line, the tokens against the reference, the counts, final states, deletions, and the files'
+bytes after a last restart. Faults hit the ledger's coordinator right after a client began an upload, a creation, a cancellation, a deletion or a
+download, or saw the first or last results or the end of a window. They were kills, freezes, SIGTERM, a lost disk and restarts of everything.
+
+| Run | Result |
+| --- | --- |
+| Three coordinators and one pipeline, three and two, and SQLite: 132 batches | No broken promise |
+| A daily limit of 700 tokens over four days of a shifted clock, with a restart and a line of 1,000 tokens | Exact tokens, and at most 700 on each day |
+| A backup during a batch, and its restore | The batch went back from 688 results to 340, and ended with exact tokens and charges. |
+| 5,000 lines, a stall timeout of 15 s, `layerpool pause` on all desktops for 65 s, a restart of all coordinators, the ledger's disk lost | Exact tokens and charges, after 245 s |
+
+### Results fell behind the pool
+
+All of those runs passed, but the last one was slow after its restart. Sampling `request_counts` beside the pool's load showed why. The coordinator
+that runs the ledger often leads the pipeline too, so its event loop is busy, and a read of etcd takes many of its iterations. Results were
+rendered 16 lines at a time, and a pass over the finished lines neither saved before 512 nor told the feeder how many were waiting. After a restart,
+each open line took three sequential reads, and no new line started before all were loaded. One run each, with three coordinators:
+
+| Version | Stored results, of lines admitted, after 40 to 43 s | First new line after a restart of all |
+| --- | --- | --- |
+| Before | 193 of 2,208; the count stood still for over 26 s | None in 50 s, with an idle pool |
+| Loads of 32 lines overlap, and a pass has at most 128 lines | 995 of 1,718 | Within 15 s |
+| Also, lines are rendered together up to 65,536 tokens, and a pass has 256 | 1,485 of 1,889, of which 192 were unfinished | Within 10 s |
+
+The first guess was that the deletions of finished requests read the store one by one. A test showed no such read in a running ledger. The pool
+admitted 14% fewer lines in the last run than in the first. Rendering now takes its share of the same two cores; noise was not separated from that.
+
+### One key's space
+
+On a disk of 200 MB, three keys uploaded files of 2 MB until a 507. They got 23, 0 and 0 files. A fixed half for each key would let two keys fill
+the store. So a key may store only as much as remains free, as in a switch's shared buffer: 11, 6 and 2 files. The size comes from the key's records,
+since a counter would need every writer and every failover to keep it right. The cost is that a lone key gets half of the space. Uploads that run
+at once see each other only in the store's size.
+
+### Results before the end
+
+The record already names the valid parts of both result files, and they end at a line. So they can be read at any time. The ids have their own
+fields, since programs take `output_file_id` as the sign of a whole file. The command downloads the partial files whole, for at most 2% of its time.
+Appending by `Range` was rejected, because after the restore of a backup the new bytes would not continue the old ones.

@@ -551,3 +551,18 @@ any run, a request that a fault had delayed before its first token could pass th
 before the first fault, as in seed 705. All other runs, and `record`, have the earlier rule. Seed 705 was not run again after this change.
 
 The extension was later removed, since it was weaker than the guarantee. [The pause of 148 s](bug-preempted-stream-starves.md) is traced.
+
+## Kills during admissions
+
+The check allowed any charge for a request without a status, had one reader for each stream, never closed a resume, and met an admission only by chance.
+An independent tester (a model) added those cases, and a last request of each key that shows a leaked reservation or slot. The runs had three coordinators and
+two workers on two cores, with a small synthetic model.
+
+| Commit | Seeds | Faults | Result |
+| --- | --- | --- | --- |
+| e6622a48, before [pending ids](pending-ids.md) | 90000 | 3 | 11 of 25 streams and background responses without a status were charged output. |
+| ae497ef0, with a draft of these clients | 91001 to 91005 | 43, of which 25 during admissions | No broken rule; 507 keys probed |
+| ae497ef0 and `reservation_recorder.py` | 91006 | 8, of which 6 during admissions | No broken rule |
+
+In the five seeds, 56 background responses got a status line. For 28 of them the kill came before the body, and 14 of those ran. That is the window that
+pending ids leave; the kills are aimed at it.

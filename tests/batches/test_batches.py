@@ -272,3 +272,24 @@ async def test_a_full_key_pauses_only_its_own_batches(user, create_user, gateway
     assert len((await other.read_results(other_batch))[1]) == 3
     await user.sdk.files.delete(file.id)
     assert len((await user.read_results(batch))[1]) == 3
+
+
+async def test_the_reads_of_finished_lines_overlap(user, gateway, store, monkeypatch):
+    """On a busy coordinator each round of reads is slow, so their number limits the results."""
+    gateway.backend.token_limit = 0
+    batch = await user.create_batch(create_lines(64))
+    await wait_until(lambda: count_open_streams(gateway) == 64)
+    get_entry, running_keys, overlap_counts = store.get, set(), []
+
+    async def get_slowly(key):
+        if key.startswith("ledger/content/"):
+            running_keys.add(key)
+            overlap_counts.append(len(running_keys))
+            await asyncio.sleep(0.3)
+            running_keys.discard(key)
+        return await get_entry(key)
+
+    monkeypatch.setattr(store, "get", get_slowly)
+    gateway.backend.token_limit = 5
+    assert len((await user.read_results(batch))[1]) == 64
+    assert max(overlap_counts) >= 32

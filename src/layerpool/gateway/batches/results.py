@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
-from typing import Any, NamedTuple
+from collections.abc import Awaitable, Iterable
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -26,11 +28,23 @@ from layerpool.models.interface import JsonObject
 from layerpool.protocol.ledger import Failure, Usage
 from layerpool.store.interface import Page
 
+T = TypeVar("T")
+
 
 class LineLabel(NamedTuple):
     line_index: int
     number: int
     custom_id: str
+
+
+async def gather_results(calls: Iterable[Awaitable[T]]) -> list[T]:
+    """Unlike `asyncio.gather`, this leaves no call running beside the next `BatchRun`."""
+    tasks = list(map(asyncio.ensure_future, calls))
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
 
 
 async def render_answer(registry: GenerationRegistry, requests: list[Request]) -> JsonObject:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
 from layerpool.environment import get_time_s, get_unix_time_s
@@ -12,7 +12,7 @@ from layerpool.gateway.batches.feeder import Feeder
 from layerpool.gateway.batches.layout import BatchRecord, BatchStatus, Ticket
 from layerpool.gateway.batches.lines import Line, LineSplitter, parse_envelope
 from layerpool.gateway.batches.parts import read_content
-from layerpool.gateway.batches.results import LineLabel, ResultWriter, render_answer
+from layerpool.gateway.batches.results import LineLabel, ResultWriter, gather_results, render_answer
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.requests.errors import convert_failure
@@ -21,6 +21,7 @@ from layerpool.ledger.requests import Request
 from layerpool.ledger.service import LedgerService
 from layerpool.models.interface import JsonObject
 from layerpool.protocol.ledger import Failure, RequestPhase
+from layerpool.store.interface import Store
 
 COLLECTION_INTERVAL_S = 0.1
 SAVE_INTERVAL_S = 1.0
@@ -28,7 +29,8 @@ OPEN_STEP_LINE_COUNT = 256
 GROUP_LINE_COUNT, GROUP_CHARACTER_COUNT = 32, 2**16  # of the lines that are prepared together
 MAX_UNSAVED_LINE_COUNT = 512
 MAX_FINISHED_LINE_COUNT = 512  # whose results are not written; the admissions then pause
-RENDER_LINE_COUNT = 16  # whose reads of the store overlap
+MAX_COLLECTED_LINE_COUNT = 256  # between two counts of the finished lines, and checks for a save
+RENDER_TOKEN_COUNT = 2**16  # of the lines that are in memory, and whose reads of the store overlap
 
 _CANCELLATION = Failure("batch_cancelled", "the batch was cancelled before this request ended")
 _EXPIRY = Failure("batch_expired", "the completion window ended before this request")
@@ -75,8 +77,8 @@ class BatchRun:
     async def run_batch(self) -> None:
         """Raises `StoreUnavailableError`."""
         writer, batch = self._writer, self._writer.batch
-        for line_index in batch.saved_indexes:
-            await writer.delete_requests(await self._feeder.load_requests(batch, line_index))
+        for requests in await self._load_requests(batch.saved_indexes):
+            await writer.delete_requests(requests)
         if batch.status == "validating":
             deadline_s, now_s = self._clock.uptime_s + batch.window_s, get_unix_time_s()
             writer.update_batch(status="in_progress", deadline_s=deadline_s, started_unix_s=now_s)
@@ -105,22 +107,22 @@ class BatchRun:
             return "expired", _EXPIRY
         return None
 
-    async def _read_unfinished_lines(self) -> AsyncIterator[tuple[Line, list[Request]]]:
-        """Yield each line without a result, with its requests. The logged record has it as open."""
-        batch, splitter = self._writer.batch, LineSplitter()
-        open_indexes = set(batch.open_indexes)
-        chunks = read_content(self._registry.context.store, batch.input)
-        while True:
-            data = await anext(chunks, b"")
-            for line in splitter.split_data(data):
-                if line.line_index >= self._writer.batch.end_index:
-                    self._writer.open_lines(line.line_index + OPEN_STEP_LINE_COUNT)
-                if line.line_index >= batch.end_index:
-                    yield line, []
-                elif line.line_index in open_indexes:
-                    yield line, await self._feeder.load_requests(batch, line.line_index)
-            if not data:
-                return
+    async def _load_requests(self, line_indexes: list[int]) -> list[list[Request]]:
+        batch = self._writer.batch
+        return await gather_results(self._feeder.load_requests(batch, i) for i in line_indexes)
+
+    async def _read_unfinished_lines(self) -> AsyncIterator[list[tuple[Line, list[Request]]]]:
+        """Yield groups of the lines without a result, with their requests.
+
+        The logged record has each of them as open.
+        """
+        end_index = self._writer.batch.end_index
+        async for lines in _read_line_groups(self._registry.context.store, self._writer.batch):
+            indexes = [line.line_index for line in lines if line.line_index < end_index]
+            requests = dict(zip(indexes, await self._load_requests(indexes), strict=True))
+            if lines[-1].line_index >= self._writer.batch.end_index:
+                self._writer.open_lines(lines[-1].line_index + OPEN_STEP_LINE_COUNT)
+            yield [(line, requests.get(line.line_index, [])) for line in lines]
 
     async def _run_lines(self) -> None:
         """Return once every line has a saved result, or the batch must end."""
@@ -133,7 +135,7 @@ class BatchRun:
                     admissions.result()
                 lines = [x for x in self._lines.values() if x.is_completed or x.find_error()]
                 self._finished_count = len(lines)
-                await self._write_results(lines)
+                await self._write_results(lines[:MAX_COLLECTED_LINE_COUNT])
                 if get_time_s() - saved_s >= SAVE_INTERVAL_S:
                     saved_s = get_time_s()
                     reason = self._feeder.get_wait_reason(writer.batch.key_id)
@@ -150,18 +152,16 @@ class BatchRun:
         await writer.save_results()
 
     async def _admit_lines(self) -> None:
-        group: list[tuple[Line, list[Request]]] = []
-        async for line, requests in self._read_unfinished_lines():
-            if await self._feeder.has_all_choices(requests):
-                self._add_line(line, requests, None)
-                continue
-            group.append((line, requests))
-            character_count = sum(len(item.text) for item, _ in group)
-            if len(group) == GROUP_LINE_COUNT or character_count >= GROUP_CHARACTER_COUNT:
+        async for lines in self._read_unfinished_lines():
+            group = []
+            flags = await gather_results(self._feeder.has_all_choices(x) for _, x in lines)
+            for (line, requests), has_all_choices in zip(lines, flags, strict=True):
+                if has_all_choices:
+                    self._add_line(line, requests, None)
+                else:
+                    group.append((line, requests))
+            if group:
                 await self._admit_group(group)
-                group = []
-        if group:
-            await self._admit_group(group)
 
     async def _admit_group(self, group: list[tuple[Line, list[Request]]]) -> None:
         while self._finished_count >= MAX_FINISHED_LINE_COUNT:
@@ -179,20 +179,20 @@ class BatchRun:
             for request in started.requests:
                 ledger.cancel_request(request)
         self._lines.clear()
-        async for line, requests in self._read_unfinished_lines():
-            started = _StartedLine(_create_label(line), requests)
-            if not started.is_completed:
-                started.error = failure
-            await self._write_results([started])
+        async for lines in self._read_unfinished_lines():
+            group = [_StartedLine(_create_label(line), requests) for line, requests in lines]
+            for started in group:
+                if not started.is_completed:
+                    started.error = failure
+            await self._write_results(group)
         await writer.save_results()
 
     async def _write_results(self, lines: list[_StartedLine]) -> None:
         writer = self._writer
         if any(request.pending_save_count for line in lines for request in line.requests):
             await self._service.wait_for_commit()  # the answers are read from the store
-        for start in range(0, len(lines), RENDER_LINE_COUNT):
-            group = lines[start : start + RENDER_LINE_COUNT]
-            results = await asyncio.gather(*map(self._render_result, group))
+        for group in _group_by_tokens(lines):
+            results = await gather_results(map(self._render_result, group))
             for line, result in zip(group, results, strict=True):
                 if isinstance(result, dict):
                     await writer.add_answer(line.label, line.requests, result)
@@ -209,5 +209,38 @@ class BatchRun:
             return error
 
 
+def _group_by_tokens(lines: list[_StartedLine]) -> Iterator[list[_StartedLine]]:
+    """Each group ends with the line at which it reaches `RENDER_TOKEN_COUNT`."""
+    group, token_count = [], 0
+    for line in lines:
+        group.append(line)
+        for request in line.requests:
+            token_count += request.state.prompt_usage.prompt_token_count + request.state.token_count
+        if token_count >= RENDER_TOKEN_COUNT:
+            yield group
+            group, token_count = [], 0
+    if group:
+        yield group
+
+
 def _create_label(line: Line) -> LineLabel:
     return LineLabel(line.line_index, line.number, parse_envelope(line).custom_id)
+
+
+async def _read_line_groups(store: Store, batch: BatchRecord) -> AsyncIterator[list[Line]]:
+    """Yield the lines that have no result in `batch`."""
+    splitter, open_indexes = LineSplitter(), set(batch.open_indexes)
+    chunks, group, character_count = read_content(store, batch.input), list[Line](), 0
+    while True:
+        data = await anext(chunks, b"")
+        for line in splitter.split_data(data):
+            if line.line_index >= batch.end_index or line.line_index in open_indexes:
+                group.append(line)
+                character_count += len(line.text)
+            if len(group) == GROUP_LINE_COUNT or character_count >= GROUP_CHARACTER_COUNT:
+                yield group
+                group, character_count = [], 0
+        if not data:
+            break
+    if group:
+        yield group
