@@ -112,6 +112,7 @@ each open line took three sequential reads, and no new line started before all w
 
 The first guess was that the deletions of finished requests read the store one by one. A test showed no such read in a running ledger. The pool
 admitted 14% fewer lines in the last run than in the first. Rendering now takes its share of the same two cores; noise was not separated from that.
+With the fix, 30 more batches under faults broke no promise, and the 5,000 lines took 228 s.
 
 ### One key's space
 
