@@ -38,7 +38,7 @@ hardware's limit, and do the workers compute, send, read or wait? One machine wi
 | Computed part of a prompt chunk's time on workers | 45% | 38% | 38% |
 | Steal time in cores: median, maximum | 0.02, 0.26 | 0.02, 0.33 | 0.02, 0.93 |
 
-The whole run took 420 s for tokens that need 357 s at the ceiling and 218 s at the arithmetic limit: 1.18 and 1.92 times as long. No request failed.
+The whole run took 420 s for tokens that need 357 s at the ceiling and 218 s at the arithmetic limit: 1.18 and 1.92 times as long. No request failed. A sample of 40 streams that ran across a fault had 23,589 tokens, all equal to the reference.
 
 **Why the last ones were last.**
 
