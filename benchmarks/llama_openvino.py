@@ -2,9 +2,9 @@
 
 Example: python benchmarks/llama_openvino.py /var/tmp/comparison --cores 2-4 --other-cores 0-1
 
-The first run installs OpenVINO in that directory and converts the models there: 7 GB. The engines
+The first run installs OpenVINO in that directory and converts the models there: 6 GB. The engines
 run one after another in each round, on the same prompts. The pool is measured over HTTP, with its
-coordinator and this client on `--other-cores`; the two others have no HTTP server.
+coordinator and this client on `--other-cores`; the others have no HTTP server.
 """
 
 import argparse
@@ -23,7 +23,7 @@ from pathlib import Path
 import aiohttp
 import numpy as np
 import psutil
-from llama_pool import parse_core_range, pin_process, start_pool
+from llama_pool import parse_core_range, start_pool
 from llama_throughput import stream_completion
 
 from layerpool.models.directory import open_model
@@ -45,6 +45,8 @@ WORKLOADS = {  # streams, prompt tokens and output tokens
 PEER_SCRIPT = Path(__file__).with_name("openvino_peer.py")
 PEER_PACKAGES = ["torch==2.13.0", "transformers==5.15.1", "optimum==2.3.1", "nncf==3.5.0"]
 PEER_PACKAGES += ["openvino-genai==2026.5.1.0", "requests", "pillow"]
+# By default OpenVINO rounds inputs in groups of 32. Q4_8 has groups of 128.
+TUNED_PEER_PROPERTIES = {"DYNAMIC_QUANTIZATION_GROUP_SIZE": 128}
 BARE_CHUNK_TOKEN_COUNT = 512
 
 
@@ -63,14 +65,16 @@ def install_peer(directory):
 
 
 @contextlib.contextmanager
-def start_peer(model_name, arguments):
+def start_peer(model_name, properties, arguments):
     checkpoint, _, weight_format = MODELS[model_name]
     python = install_peer(arguments.directory / "environment")
     path = arguments.directory / f"openvino-{weight_format}"
     if not (path / "openvino_detokenizer.xml").exists():
-        subprocess.run([python, PEER_SCRIPT, "export", checkpoint, weight_format, path], check=True)
+        command = [python, PEER_SCRIPT, "export", checkpoint, weight_format, path]
+        subprocess.run(command, check=True, stdout=sys.stderr)
     cores = ",".join(map(str, arguments.cores))
-    command = ["taskset", "-c", cores, python, PEER_SCRIPT, "serve", path, str(arguments.threads)]
+    properties_json = json.dumps(properties | {"INFERENCE_NUM_THREADS": arguments.threads})
+    command = ["taskset", "-c", cores, python, PEER_SCRIPT, "serve", path, properties_json]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, **pipes) as process:
 
@@ -172,19 +176,18 @@ def compare_model(model_name, arguments):
     if not (path / "manifest.json").exists():
         import_checkpoint(checkpoint, path, *options)
     model = open_model(path)
-    with (
-        start_peer(model_name, arguments) as peer,
-        start_pool(model_name, path, [arguments.cores], arguments) as server,
-    ):
-        pin_process(
-            server.pool.get_pid(server.pool.spec.coordinator_names[0]), arguments.other_cores
-        )
+    with contextlib.ExitStack() as stack:
+        peers = {"OpenVINO": stack.enter_context(start_peer(model_name, {}, arguments))}
+        if model_name == "int4":
+            tuned_peer = start_peer(model_name, TUNED_PEER_PROPERTIES, arguments)
+            peers["OpenVINO with groups of 128"] = stack.enter_context(tuned_peer)
+        server = stack.enter_context(start_pool(model_name, path, [arguments.cores], arguments))
         engines = {
             "pool": lambda *load: asyncio.run(
                 stream_completions(server, model.manifest.name, *load)
             ),
             "bare backend": BareBackend(model, arguments).generate_tokens,
-            "OpenVINO": peer,
+            **peers,
         }
         for engine in engines.values():
             for workload in ("prompt-512", "streams-1"):

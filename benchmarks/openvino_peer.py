@@ -1,6 +1,6 @@
 """The OpenVINO GenAI side of llama_openvino.py, which runs it in an environment of its own.
 
-`export CHECKPOINT FORMAT DIRECTORY` converts a model. `serve DIRECTORY THREAD_COUNT` reads one
+`export CHECKPOINT FORMAT DIRECTORY` converts a model. `serve DIRECTORY PROPERTIES` reads one
 JSON line of prompts at a time, and prints the time of each of their tokens.
 """
 
@@ -29,13 +29,13 @@ def export_model(checkpoint, weight_format, directory):
         save_model(model, f"{directory}/openvino_{name}.xml")
 
 
-def serve_prompts(directory, thread_count):
+def serve_prompts(directory, properties_json):
     import openvino
     import openvino_genai
 
     scheduler = openvino_genai.SchedulerConfig()
     scheduler.cache_size, scheduler.enable_prefix_caching = 2, False
-    properties = {"INFERENCE_NUM_THREADS": int(thread_count)}
+    properties = json.loads(properties_json)
     pipeline = openvino_genai.ContinuousBatchingPipeline(directory, scheduler, "CPU", properties)
     print("{}", flush=True)
     for line in sys.stdin:

@@ -61,15 +61,19 @@ static void append_tasks(AttentionJob *job, AttentionTask range, int64_t max_hea
 static void gather_block(const void *argument, int64_t block, int thread_index) {
     const AttentionJob *job = argument;
     const GatheredHeads *heads = &job->gathered;
-    int64_t end = get_minimum((block + 1) * BLOCK_TOKEN_COUNT, heads->key_count);
-    for (int is_value = 0; is_value < 2; is_value++)
-        for (int64_t position = block * BLOCK_TOKEN_COUNT; position < end; position++) {
-            const uint16_t *entry =
-                get_cache_entry(job, job->token_rows[job->tasks->first_token], position);
-            for (int64_t head = heads->first_head; head < heads->first_head + heads->head_count; head++)
-                memcpy(get_gathered_entry(job, head, position, is_value),
-                       entry + (is_value * job->key_head_count + head) * job->head_size,
-                       job->head_size * sizeof(uint16_t));
+    int64_t start = block * BLOCK_TOKEN_COUNT, head_size = job->head_size;
+    int64_t count = get_minimum(BLOCK_TOKEN_COUNT, heads->key_count - start);
+    int64_t half_size = get_entry_size(job) / 2; /* the keys or the values of an entry */
+    const uint16_t *source = get_cache_entry(job, job->token_rows[job->tasks->first_token], start) +
+                             heads->first_head * head_size;
+    for (int64_t half = 0; half < 2 * count; half++)
+        for (int64_t index = 0; index < heads->head_count * head_size; index += CACHE_LINE_BYTES / 2)
+            __builtin_prefetch(source + half * half_size + index, 0, 2);
+    for (int64_t head = 0; head < heads->head_count; head++)
+        for (int is_value = 0; is_value < 2; is_value++) {
+            uint16_t *target = get_gathered_entry(job, heads->first_head + head, start, is_value);
+            for (int64_t half = is_value; half < 2 * count; half += 2, target += head_size)
+                memcpy(target, source + half * half_size + head * head_size, head_size * sizeof(uint16_t));
         }
 }
 

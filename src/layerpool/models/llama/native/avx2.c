@@ -15,7 +15,7 @@ BEGIN_TARGET("avx2,fma,f16c,avxvnni")
 #else
 BEGIN_TARGET("avx2,fma,f16c")
 #define INSTRUCTION_SET avx2_instruction_set
-#define QUANTIZED_TILE_ROW_COUNT 4
+#define QUANTIZED_TILE_ROW_COUNT 5
 #endif
 
 #define LANE_COUNT 8

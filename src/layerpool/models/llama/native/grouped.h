@@ -256,9 +256,7 @@ INLINE void accumulate_grouped_tile(const Tile *tile, const int row_count, const
                     word_sums += sum_lines(lines + Q4_8_HEADER_BYTES + block * LEVEL_BLOCK_BYTES,
                                            LEVEL_BLOCK_BYTES);
             }
-            float *pass_sums = tile->sums + pass.first_column;
-            /* Without this, GCC keeps a second copy of the sums on the stack. */
-            __asm__ volatile("" : "+r"(pass_sums));
+            float *pass_sums = hide_address(tile->sums + pass.first_column);
             UNROLL for (int half = 0; half < 2; half++) {
                 Vector units = READ_PASS(units, load_units);
                 float *sums = pass_sums + half * HALF_PANEL;

@@ -50,7 +50,7 @@ typedef struct {
 } PanelRange;
 
 typedef struct {
-    const float *input;      /* [row, depth] */
+    const float *input;      /* [row, depth]; NULL if another job packs it */
     const int32_t *input_rows; /* [row]: indexes into input, or NULL */
     const uint8_t *panels;   /* [stored panel, bytes of a panel] */
     const uint64_t *checksums; /* [stored panel] */

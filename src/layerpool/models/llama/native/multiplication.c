@@ -35,6 +35,7 @@ static void run_group(Context *context, JobGroup *group, TaskFunction function,
 }
 
 static int64_t count_pack_tasks(const MultiplyJob *job) {
+    if (!job->input) return 0;
     return job->tile_count * divide_rounding_up(job->depth, DEPTH_BLOCK_SIZE);
 }
 
@@ -66,6 +67,13 @@ static MultiplyJob create_job(const InstructionSet *instruction_set, const Multi
 static int64_t count_packed_values(const Multiplication *item) {
     int64_t count = item->row_count * get_packed_size(item->matrix->format, item->matrix->depth);
     return round_up(count, CACHE_LINE_BYTES / sizeof(float));
+}
+
+/* An expert's gate and up share their packed input. */
+static bool has_equal_input(const MultiplyJob *left, const MultiplyJob *right) {
+    return left->input == right->input && left->input_rows == right->input_rows &&
+           left->row_count == right->row_count && left->depth == right->depth &&
+           left->format == right->format;
 }
 
 static int64_t get_max_task_panel_count(const MultiplyJob *job, bool is_preemptible) {
@@ -101,7 +109,9 @@ Status multiply_matrices(Context *context, const Multiplication *items, int64_t 
         MultiplyJob *job = &jobs[index];
         *job = create_job(context->instruction_set, &items[index]);
         job->is_corrupt = &is_corrupt, job->scratch = scratch, job->packed_input = packed_input;
-        packed_input += count_packed_values(&items[index]);
+        if (index && has_equal_input(job - 1, job))
+            job->input = NULL, job->packed_input = job[-1].packed_input;
+        else packed_input += count_packed_values(&items[index]);
         panel_pass_count += job->panel_count * job->row_block_count;
     }
     bool is_preemptible = context->preemption.yield_thread != NULL;

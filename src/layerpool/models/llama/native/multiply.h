@@ -43,6 +43,12 @@ INLINE int64_t count_prefetches(MatrixFormat format, int64_t depth) {
     return get_panel_bytes(format, depth) / CACHE_LINE_BYTES;
 }
 
+/* Without this, GCC keeps a second copy of a quantized tile's sums on the stack. */
+INLINE float *hide_address(float *address) {
+    __asm__ volatile("" : "+r"(address));
+    return address;
+}
+
 #define SWITCH_ROW_COUNT(CASE)                          \
     switch (row_count) {                                \
         CASE(1) CASE(2) CASE(3) CASE(4) CASE(5) CASE(6) \

@@ -73,7 +73,7 @@ INLINE void multiply_block(const InputBlock *inputs, const uint8_t *weights, con
     UNROLL for (int row = 0; row < row_count; row++)
         products[row][0] = products[row][1] = broadcast_integer(0);
     const int word_count = format == FORMAT_Q8_0 ? BLOCK_WORD_COUNT : BLOCK_WORD_COUNT / 2;
-    if (row_count <= 2) { /* larger tiles gain nothing from unrolling, and compile slowly */
+    if (row_count <= 2 || LANE_COUNT == 8) { /* the others gain nothing, and compile slowly */
         UNROLL for (int word = 0; word < word_count; word++)
             multiply_word(inputs, weights, word, row_count, format, products, word_sums);
     } else {
@@ -90,6 +90,7 @@ INLINE void accumulate_block(const InputBlock *inputs, const uint8_t *block,
     multiply_block(inputs, block + BLOCK_HEADER_BYTES + 4 * first_column, row_count, format,
                    products, word_sums);
     if (word_sums) *word_sums += sum_lines(block + 4 * first_column, BLOCK_HEADER_BYTES);
+    sums = hide_address(sums);
     UNROLL for (int half = 0; half < 2; half++) {
         int column = first_column + half * HALF_PANEL;
         Vector scales, offsets;
