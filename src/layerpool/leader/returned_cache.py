@@ -26,11 +26,18 @@ class SurvivingCache:
         self._owned_counts = np.array(scheduler.count_trusted_entries(), np.int64)
         self._min_count = get_warm_backlog_limit(demand.used_token_count, demand.running_count)
         best_counts = self._owned_counts.copy()
-        for member in members if demand.replay_token_count > self._min_count else ():
-            counts = member.report.cached_token_counts if member.has_valid_cache else {}
-            for layer, count in counts.items():
-                if count > max(best_counts[layer], self._owned_counts[layer] + self._min_count):
-                    best_counts[layer], self.holders[layer] = count, member
+        copies = [
+            (count, layer, member)
+            for member in (members if demand.replay_token_count > self._min_count else ())
+            for layer, count in member.report.cached_token_counts.items()
+            if member.has_valid_cache and count > self._owned_counts[layer] + self._min_count
+        ]
+        for count, layer, member in sorted(copies, key=lambda copy: -copy[0]):
+            holder = self.holders.setdefault(layer, member)
+            best_counts[layer] = max(best_counts[layer], count)
+            is_ready = layer in member.report.loaded_layers - holder.report.loaded_layers
+            if is_ready and count > best_counts[layer] - self._min_count:
+                self.holders[layer] = member
         max_count = self._owned_counts.min() + demand.replay_token_count
         self._usable_counts = np.minimum(_get_skipped_counts(best_counts), max_count)
 

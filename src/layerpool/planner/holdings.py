@@ -95,7 +95,7 @@ def claim_replicas(
     is_surviving = snapshot.create_mask(node.surviving_layers for node in snapshot.nodes)
     surviving = [
         Claim(empty_mask, is_surviving, is_urgent=True),
-        Claim(is_surviving & snapshot.is_loaded, empty_mask),
+        Claim(is_surviving & (snapshot.is_loaded | snapshot.is_stored), empty_mask),
     ]
     if snapshot.view.needs_recovery and snapshot.view.stages:
         yield from (target, surviving[0])
