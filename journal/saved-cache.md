@@ -1,0 +1,94 @@
+# Cache that a short wait saves
+
+**Problem.** The longest outages of 0.4.0 were the pool's own decisions. A lowered memory limit preempted most streams seconds before the cutover that
+freed the memory. A fixed 60 s dropped a stopped owner's intact cache. A replay ignored the cache that returned. [reconciler.md](reconciler.md) prepared the structure.
+
+Figures are shares of the ceiling (`work_ratio`) of **one simulated run each**, unless they say otherwise. The planner, the scheduler and the workers changed
+between the runs too. The small scenarios have the shape of the full ones, with 7 to 10 desktops and 32 to 40 layers, and run in a sixth of the time.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| Small memory-reclaim | 16%, a pause of 149 s | 72%, 18 s, no preemption |
+| memory-reclaim | 23%, 294 s ([baseline](baselines-0.4.0.md)) | 83%, 3.2 s, no preemption after either event |
+| The same on real processes | 27%, 154 s | 60%, 19.7 s, no preemption, 98,145 exact tokens |
+| Small morning | 43%, 145 s, a replay | 82%, 20 s; with the queue of copies 88%, 8.6 s |
+| morning | 43%, 265 s, a replay | MORNING |
+| Small switch-outage: from the return to the last stream's token | Not within the run's 50 s | 6.9 s |
+| switch-outage | A pause of 243 s | OUTAGE |
+
+The real run misses its 75%. It was at 69% before the first event, on a machine with a load average of 60 to 80: its layers took 17% longer than their CPU time.
+Its two phases kept 86 and 81% of that rate.
+
+## Memory
+
+Three rules had to change together. The worker evicts weights before cache. Preemption counts only the owners' memory, and waits for a target that is ready sooner than the
+excess would be recomputed (`count_protected_entries`). A recovery prices the share that its plan would preempt like a replay.
+
+- **No pause field.** reconciler.md expected a pause in `Capacity`. An owner without weights already causes a recovery, which is that pause, and lets copies fill the links.
+- **No minimum wait.** A first draft waited up to 20 s for any target with more room. By the code, a pool whose cache is always full would then stop
+  for each small overflow that one preemption resolves. The comparison has no floor; the draft was not run.
+- A recovery's search started from the running plan with only absent nodes' layers moved. It now also vacates the layers that exceed a node's memory.
+- While the model does not fit, nothing is preempted, since no stream could continue anyway.
+
+What remains is the source's link: a layer without a standby takes 9 s in this pool.
+
+## A stopped owner
+
+The planner did not see a stopped owner, so it planned a replay, and the cache was copied only by accident: 21 to 25 all to one node, three of them from living owners.
+It is now a node without memory in the view. `awaits_copies` replaces the 60 s and the 4 s of a stalled copy.
+
+- A "warm" copy may lack 2%, which was then replayed. A source that computes nothing is now copied to the last entry.
+- **A mistake:** the first queue deferred every other copy during a recovery. In morning, 20 links then idled for 29 s, and the next owner that stopped
+  had no standby either: pauses of 29 and 50 s in a row.
+- Two timers remain, for an owner that sends nothing: 3 s, or half of the replay for a suspect one. No rate can be measured there.
+
+## One copy at a time
+
+In the small morning, 15 to 25 copies ran at once at 1% a second, on links that were 80 to 100% full. One went from 12 to 16% in 15 s, and others restarted with each target.
+Each partial copy also takes its layer's pushes, 5% of a link at both ends. `CopyQueue` lets each node send one and receive one. By itself: 82 to 88%, and 20 to 8.6 s.
+
+A priority at the source's egress would keep the links fuller, but not stop the pushes. It was not built.
+
+## Returned cache
+
+A second fence used to truncate every layer up to the last lost one to the replay's progress, because uncommitted rows may have written there.
+
+| Attempt, in the small switch-outage | The last stream's token after the return |
+| --- | --- |
+| A fence keeps all entries of a sequence without uncommitted rows; the recovery first waits for the microbatches in flight | 18 s. Cutovers to the returning nodes made the owners pull their whole cache, and the wait timed out. |
+| No cutover for 3 s after a return | 10.7 s; median 7.5 s |
+| No wait for the microbatches | 25 s; median 1.6 s. Resumed streams replayed their last 50 tokens. |
+| Workers also keep what an earlier fence kept; the fence waits up to 5 s for the returned copies to catch up | 21.5 and 7.2 s in two seeds. The catch-up had a standby's priority. |
+| The catch-up is urgent, and the recovery prefers the fullest copy | 6.9 s |
+
+The full scenario then took 25 s, of which 14 s were four disk reads on a node that had only the cache of those layers. Such a node now loads their weights during the replay.
+
+A returning worker applies only the first fence that it missed, since it wrote nothing under the later ones. The planted bug `trust_rows_in_flight` shows that the seeds
+detect a fence that keeps too much. Their cache is too small to end a replay, so SWEEP.
+
+**Not built:** a planned cutover and a `PrefixQuery` instead of the fence, which would pause no resumed stream. **Not saved:** streams with a reused prefix, which get new ids at the first fence.
+
+## Full links
+
+| Evidence | Before | Now |
+| --- | --- | --- |
+| A microbatch in a connection whose packets are acknowledged | A peer test after 0.5 s, and a revocation after 6 s | No stall for 30 s. Only Linux tells. |
+| A new owner that still receives its cache | A peer test after 2 s | No stall |
+| A failed peer test | An exclusion | On a full link, nothing in the background, and an exclusion only after a stall of 4 s |
+| A settlement | Revoked 20 or 30 s after its start | That long after its last progress |
+| Late heartbeats | A timeout | None while other workers receive its microbatches |
+
+My first evidence of a full link was the progress of copies. A simulated slow-ports run still excluded a node whose port was filled by activations and pushes, so workers now report `is_link_full`.
+
+## Shifts
+
+A target had to fit beside the running decode layers. It may now use the memory that its own moves free, if the full nodes form no cycle (`planner/shifts.py`).
+In 34 random pools of the planner's test model, with 1.3 copies of memory and one slowdown, the predicted throughput after 150 s rose in 8, by 2 to 20%, and fell in none.
+The mean over those 150 s fell in one, by 4.5%. The first version flapped in one pool, with 125 cutovers, because a step undid the previous one while its old owner was still pinned.
+
+tight-6's expected failure remains. Its first step after the slowdown takes the last free memory, and the remaining moves form a cycle. They would need the throttled node as a buffer.
+
+## Left open
+
+- A stream never changes its pipeline by plan. That needs a replay on the other pipeline, and so a pause that a drain must not cause.
+- A drained node with the only copy of a cache still gets those layers. It could send the copy now, but all streams would pause for 15 s a layer.
