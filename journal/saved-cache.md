@@ -12,9 +12,9 @@ between the runs too. The small scenarios have the shape of the full ones, with 
 | memory-reclaim | 23%, 294 s ([baseline](baselines-0.4.0.md)) | 83%, 3.2 s, no preemption after either event |
 | The same on real processes | 27%, 154 s | 60%, 19.7 s, no preemption, 98,145 exact tokens |
 | Small morning | 43%, 145 s, a replay | 82%, 20 s; with the queue of copies 88%, 8.6 s |
-| morning | 43%, 265 s, a replay | MORNING |
+| morning | 43%, 265 s, a replay | 75%, 50 s, no replay |
 | Small switch-outage: from the return to the last stream's token | Not within the run's 50 s | 6.9 s |
-| switch-outage | A pause of 243 s | OUTAGE |
+| switch-outage | A pause of 243 s | All streams advance 25 s after the return |
 
 The real run misses its 75%. It was at 69% before the first event, on a machine with a load average of 60 to 80: its layers took 17% longer than their CPU time.
 Its two phases kept 86 and 81% of that rate.
@@ -64,7 +64,7 @@ A second fence used to truncate every layer up to the last lost one to the repla
 The full scenario then took 25 s, of which 14 s were four disk reads on a node that had only the cache of those layers. Such a node now loads their weights during the replay.
 
 A returning worker applies only the first fence that it missed, since it wrote nothing under the later ones. The planted bug `trust_rows_in_flight` shows that the seeds
-detect a fence that keeps too much. Their cache is too small to end a replay, so SWEEP.
+detect a fence that keeps too much. Their cache is too small to end a replay, so further seeds ran with any returned entry ending one: 425 passed, with 23 such recoveries.
 
 **Not built:** a planned cutover and a `PrefixQuery` instead of the fence, which would pause no resumed stream. **Not saved:** streams with a reused prefix, which get new ids at the first fence.
 

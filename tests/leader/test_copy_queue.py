@@ -70,3 +70,14 @@ def test_warm_standby_sends_a_copy_while_the_owner_sends_another():
     assert pool.list_running_copies([1, 3], [1]) == [("other", 1), ("other", 3), ("third", 1)]
     assert pool.reconciler.get_standby_sources(pool.third) == {1: "other"}
     assert not pool.reconciler.get_standby_sources(pool.other)
+
+
+def test_copy_keeps_its_standby_source_until_it_is_complete():
+    pool = ThreeMembers()
+    pool.third.report = replace(pool.third.report, cached_token_counts={1: pool.entry_count})
+    for member in pool.members.connected.values():
+        member.report = replace(member.report, link_bytes_per_s=pool.entry_count * ENTRY_BYTES / 2)
+    for ratio, expected_sources in [(0, {1: "third"}), (0.7, {1: "third"}), (1, {})]:
+        pool.report(cached_token_counts={1: int(ratio * pool.entry_count)})
+        pool.list_running_copies([1], [1])
+        assert pool.reconciler.get_standby_sources(pool.other) == expected_sources

@@ -16,7 +16,7 @@ from layerpool.leader.moves import Content, Move, MoveState, Purpose
 from layerpool.leader.views import ViewTable
 from layerpool.protocol.plans import get_owners
 
-MIN_QUEUED_DURATION_S = 1.0  # of the destination's link; a shorter remainder does not wait
+MIN_QUEUED_DURATION_S = 1.0  # of the destination's link; a shorter copy does not wait
 RATE_WINDOW_S = 3.0
 MIN_LINK_SHARE = 0.1  # a copy that uses less of a link lets another one use that link too
 
@@ -49,7 +49,7 @@ class CopyQueue:
         nodes, previous = self._views.all_nodes, self._running
         self.deferred_layers, self._running = defaultdict(set), {}
         previous_sources, self.standby_sources = self.standby_sources, defaultdict(dict)
-        moves = [move for move in moves if self._is_queued(move)]
+        moves = [move for move in moves if self._is_queued(move, move in previous)]
         if not moves:
             return
         warm_layers = {name: self._views.get_node_warm_layers(name) for name in nodes}
@@ -130,12 +130,14 @@ class CopyQueue:
             )
         return sorted(moves, key=ranks.__getitem__)
 
-    def _is_queued(self, move: Move) -> bool:
+    def _is_queued(self, move: Move, is_running: bool) -> bool:
+        """A running copy stays until it is complete, so that it keeps its source."""
         view = self._views.nodes.get(move.destination.name)
         is_held = move.destination.holdings is not None and move.state is not MoveState.BLOCKED
         if view is None or not is_held or move.content is not Content.CACHE or move.is_complete:
             return False
-        return self._count_missing_bytes(move) > MIN_QUEUED_DURATION_S * view.link_bytes_per_s > 0
+        min_bytes = MIN_QUEUED_DURATION_S * view.link_bytes_per_s
+        return is_running or self._count_missing_bytes(move) > min_bytes > 0
 
     def _count_missing_bytes(self, move: Move) -> int:
         return self._views.get_backlog(move.destination.name, move.layer) * self._entry_bytes

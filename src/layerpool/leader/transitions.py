@@ -198,9 +198,8 @@ class PlanTransitions:
 
     def _awaits_suspect_owner(self, now_s: float) -> bool:
         term = self._term
-        replay_s = term.views.count_lost_entries() / (
-            term.placement.capacity_tokens_per_s or math.inf
-        )
+        tokens_per_s = term.placement.capacity_tokens_per_s or math.inf
+        replay_s = term.views.count_lost_entries() / tokens_per_s
         delay_s = SUSPECT_OWNER_DELAY_RATIO * replay_s
         is_longer = delay_s > COLD_FAILOVER_DELAY_S and now_s - term.phase_start_s < delay_s
         return is_longer and term.members.has_suspect_owner()
@@ -222,9 +221,8 @@ class PlanTransitions:
             if not term.scheduler.progress.has_progressed:
                 return
         else:
-            if len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT or self._failures.awaits_returns(
-                now_s
-            ):
+            is_unsettled = len(term.epochs.live_plans) >= MAX_LIVE_PLAN_COUNT
+            if is_unsettled or self._failures.awaits_returns(now_s):
                 return
             barrier_id = term.scheduler.next_microbatch_id + BARRIER_MICROBATCH_OFFSET
             first_id = barrier_id if self._cutover_mode == "barrier" else 0

@@ -116,9 +116,8 @@ def _claim_recovery(target: Target, running: Claim) -> tuple[Claim, list[Claim]]
     kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
     only_copies = Claim(empty_mask, snapshot.is_only_copy, is_urgent=True)
     if awaits_copies(target):  # a source's memory goes to the target once its copy is complete
-        claim = replace(
-            claim, min_capacity=min(snapshot.count_capacity(plan), snapshot.token_count)
-        )
+        min_capacity = min(snapshot.count_capacity(plan), snapshot.token_count)
+        claim = replace(claim, min_capacity=min_capacity)
         sources = Claim(empty_mask, find_copy_sources(snapshot, claim.has_cache), is_urgent=True)
         return claim, [sources, only_copies, claim, kept]
     # The lost owners may return, so a replay does not evict anything at first.
