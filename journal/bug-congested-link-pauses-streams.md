@@ -1,6 +1,8 @@
-# A congested link pauses streams for over 3 s
+# A congested link paused streams for over 3 s (fixed)
 
-Open. Found when the simulator got standing queues and packet loss ([simulated-packet-loss.md](simulated-packet-loss.md)).
+Fixed by the changes in [full-links.md](full-links.md): all 16 seeds run with standing queues and packet loss. The rest of this entry describes the state before.
+
+Found when the simulator got standing queues and packet loss ([simulated-packet-loss.md](simulated-packet-loss.md)).
 
 `tests/simulation/test_full_link.py` slows all links down while one node follows more layers than its link carries, and measures
 from 30 s later. With the new queues, one of its 16 seeds had a pause of over 3 s on each of two commits: seed 16 (3.7 s) with the product

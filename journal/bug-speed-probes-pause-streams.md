@@ -30,3 +30,10 @@ On real processes, the second pool was throttled twice in one run of each versio
 and the pools above still paused for up to 3.8 s. It is unchanged.
 
 **Tests.** `test_long_probe_steps_delay_different_token_gaps` fails without the fix. `test_probes_of_a_throttled_node_with_costly_tokens_pause_no_stream` is an expected failure.
+
+## The probe now yields
+
+The probe is a background task: jobs, prompt chunks included, run inside its batches every 3 ms, and it keeps 2% of the thread. That replaces the spacing of long batches.
+`test_long_probe_steps_yield_to_jobs` replaces the first test above.
+
+The second test still had a gap of 3.4 s, with a share of 10% and of 2% alike. That gap began 3 s before the first probe: the victim's three layers then needed 1.9 s of each gap for decodes alone, and deferred prompt rows added to it.

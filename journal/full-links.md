@@ -53,6 +53,9 @@ A pool of six with 24 layers and 56 streams, in which two ports drop to 100 Mb/s
 
 The long pauses of the third row were cutovers to or from a slow port, whose new owner lacked up to 2% of the cache.
 
+On real processes, one run of that pool at `--scale 16`: both estimates fell within a second, and the first cutover came 1.0 s after the event. The longest pause was 0.85 s, nothing was revoked,
+and the pool kept 55% of a ceiling that ignores links. A fast worker's estimate stayed at 60% of its rate for 40 s, because its traffic seemed to confirm it. Traffic must now reach 70%, not half.
+
 **What limits it:** a layer whose only warm caches are behind slow ports must cross one. In `slow-ports.toml` that is 0.7 GB, or a minute of the whole port for each layer.
 
 ## Uplinks
