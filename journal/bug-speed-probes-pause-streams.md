@@ -1,4 +1,4 @@
-# A throttled node's speed probes paused streams for over 3 s (fixed in part)
+# A throttled node's speed probes paused streams for over 3 s (fixed)
 
 **Found by** a developer (a model), in simulation, while looking for the cause of a pause of 3.23 s that one seed of test_throughput.py had shown once.
 
@@ -37,3 +37,4 @@ The probe is a background task: jobs, prompt chunks included, run inside its bat
 `test_long_probe_steps_yield_to_jobs` replaces the first test above.
 
 The second test still had a gap of 3.4 s, with a share of 10% and of 2% alike. That gap began 3 s before the first probe: the victim's three layers then needed 1.9 s of each gap for decodes alone, and deferred prompt rows added to it.
+It passes since the scheduler sizes both routes by one delay cost, and is no expected failure any more.

@@ -115,9 +115,6 @@ def test_bursts_of_steal_time_do_not_move_layers_back_and_forth():
                 raise CutoverLimitError(f"{cutover_count} cutovers in {end_s} s")
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-speed-probes-pause-streams.md"
-)
 def test_probes_of_a_throttled_node_with_costly_tokens_pause_no_stream():
     """A probe's batch takes 0.86 s on the throttled node, so it must yield to the jobs."""
     for start_s in (5, 10, 15):
