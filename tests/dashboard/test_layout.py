@@ -5,7 +5,7 @@ import pytest
 
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.protocol.plans import Stage, create_stages
-from layerpool.protocol.status import Diagnosis, LayerMove
+from layerpool.protocol.status import Diagnosis, LayerMove, SwitchStatus
 from tests.dashboard.actions import expect, get_node_row, sign_in, wait_for_refresh
 from tests.gateway.conftest import admin_key, gateway, start_gateway, store  # noqa: F401
 from tests.gateway.fakes import MARKUP_NODE_NAME, wait_until
@@ -228,3 +228,31 @@ async def test_page_whose_script_fails_to_load_is_not_blank(page, gateway):  # n
     await page.reload()
     await expect(page.get_by_label("Key", exact=True)).to_be_visible()
     await expect(page.get_by_text("reload the page")).to_have_count(0)
+
+
+async def test_switches_appear_with_their_load_and_the_cost_of_their_loss(dashboard, status):
+    await expect(dashboard.locator("#switches-card")).to_be_hidden()
+    status.switches = [
+        SwitchStatus(
+            name="inferred-1",
+            nodes=["desk-1", "desk-2"],
+            is_inferred=True,
+            uplink_bytes_per_s=125e6,
+            is_uplink_measured=True,
+            sent_bytes_per_s=25e6,
+            received_bytes_per_s=50e6,
+            loss_effect="replay",
+            lost_speed_fraction=0.3,
+            replayed_stream_count=12,
+        )
+    ]
+    await expect(dashboard.locator("#switches td")).to_have_text(
+        [
+            "inferred-1",
+            "2",
+            "1,000 Mb/s, measured",
+            "20%",
+            "40%",
+            "a replay pauses 12 streams; 30% less speed",
+        ]
+    )

@@ -18,6 +18,7 @@ from layerpool.protocol.status import (
     NodeStatus,
     PipelineStatus,
     PoolStatus,
+    SwitchStatus,
     format_layers,
 )
 
@@ -52,7 +53,7 @@ def _print_table(headers: Sequence[str], rows: Iterable[Sequence[object]]) -> No
         _create_console().print("", table)
 
 
-def _format_share(part: int, total: int) -> str:
+def _format_share(part: float, total: float) -> str:
     return f"{part / max(total, 1):.0%}"
 
 
@@ -105,6 +106,23 @@ def _create_node_row(node: NodeStatus, pipeline: PipelineStatus | None) -> Seque
         else None,
         node.version,
         node.loss_effect and LOSS_EFFECT_TEXTS[node.loss_effect],
+    )
+
+
+def _create_switch_row(switch: SwitchStatus) -> Sequence[object]:
+    rate, effect = switch.uplink_bytes_per_s, switch.loss_effect
+    loss_text = effect and LOSS_EFFECT_TEXTS[effect]
+    if effect == "replay":
+        loss_text = f"streams pause ({switch.replayed_stream_count} now)"
+    if effect in ("none", "replay"):
+        loss_text = f"{loss_text}; {switch.lost_speed_fraction:.0%} less speed"
+    return (
+        switch.name,
+        f"{rate * 8e-6:,.0f} Mb/s, {'measured' if switch.is_uplink_measured else 'assumed'}",
+        _format_share(switch.sent_bytes_per_s, rate),
+        _format_share(switch.received_bytes_per_s, rate),
+        loss_text,
+        ", ".join(switch.nodes),
     )
 
 
@@ -162,6 +180,10 @@ def print_status(status: PoolStatus) -> None:
             *("Layers", "Prompt layers", "Standby", "Memory (GB)", "Version", "If it is lost"),
         ),
         (_create_node_row(node, pipelines.get(node.pipeline_id)) for node in nodes),
+    )
+    _print_table(
+        ("Switch", "Uplink", "Outgoing", "Incoming", "If it is lost", "Nodes"),
+        map(_create_switch_row, status.switches),
     )
     _print_table(
         ("Transfer", "From", "To", "Done"),

@@ -9,11 +9,13 @@ from dataclasses import dataclass, field
 import msgspec
 
 from layerpool.protocol.plans import PoolLayout
+from layerpool.protocol.switches import SwitchMap
 from layerpool.settings import Address
 from layerpool.store.interface import Entry, Store
 
 CONTROL_PREFIX = "control/"
 LAYOUT_KEY = "control/layout"
+SWITCH_MAP_KEY = "control/switches"
 REBALANCING_DISABLED_KEY = "control/rebalancing-disabled"
 COORDINATOR_PREFIX = "control/coordinators/"
 LEADER_PREFIX = "control/leaders/"
@@ -51,6 +53,7 @@ def format_claim(coordinator: str, lease_id: int) -> str:
 class ControlState:
     layout: PoolLayout = field(default_factory=PoolLayout)
     layout_revision: int = 0
+    switch_map: SwitchMap = field(default_factory=SwitchMap)
     is_rebalancing_enabled: bool = True
     coordinators: dict[str, Address] = field(default_factory=dict)  # longest-running first
     registration_revisions: dict[str, int] = field(default_factory=dict)  # by coordinator
@@ -79,6 +82,8 @@ def decode_control_state(entries: Mapping[str, Entry]) -> ControlState:
         if key == LAYOUT_KEY:
             state.layout = msgspec.json.decode(entry.value, type=PoolLayout)
             state.layout_revision = entry.revision
+        elif key == SWITCH_MAP_KEY:
+            state.switch_map = msgspec.json.decode(entry.value, type=SwitchMap)
         elif key == LEDGER_KEY:
             state.ledger = entry.value.decode(), entry.revision
         elif key == REBALANCING_DISABLED_KEY:

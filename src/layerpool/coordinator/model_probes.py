@@ -69,7 +69,7 @@ class ModelProbes:
             memory_bytes=session.report.usable_memory_bytes,
             link_bytes_per_s=session.report.link_bytes_per_s,
             round_trip_s=session.report.round_trip_s,
-            switch=session.registration.switch,
+            switch=self._workers.get_switch(session.name),
             costs=result.costs,
             error=result.error,
         )

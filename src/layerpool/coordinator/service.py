@@ -32,6 +32,8 @@ from layerpool.coordinator.risks import add_risks
 from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchBudget
 from layerpool.coordinator.silence import WORKER_RECONNECT_S, SilenceFilter
+from layerpool.coordinator.switch_status import add_switches
+from layerpool.coordinator.switch_survey import SwitchSurveyor
 from layerpool.coordinator.witnesses import WitnessService
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
 from layerpool.environment import get_time_s, get_unix_time_s
@@ -67,6 +69,7 @@ from layerpool.protocol.messages import (
     StatusRequest,
     Submit,
     Tokens,
+    TransferTestResult,
     WorkerReport,
 )
 from layerpool.protocol.requests import GenerationRequest
@@ -142,6 +145,9 @@ class Coordinator:
             witnesses,
         )
         self._model_probes = ModelProbes(settings.pool, self._workers)
+        self._surveyor = SwitchSurveyor(
+            store, self._workers, lambda: self._state, self._has_running_requests
+        )
         self._silence = SilenceFilter(
             model.manifest, settings.pool.failure_timeout_s, self._workers, lambda: self._state
         )
@@ -192,6 +198,7 @@ class Coordinator:
             self._tasks.start_task(self._follow_control_state())
             self._tasks.start_task(self._send_reports())
             self._tasks.start_task(self._maintain_layout())
+            self._tasks.start_task(self._surveyor.maintain_forever(self._is_manager))
             self._tasks.start_task(self._monitor_pool())
             self._tasks.start_task(self._layer_files.scan_forever())
             try:
@@ -294,8 +301,10 @@ class Coordinator:
             warnings=warnings,
             is_admitting=self.is_admitting(),
             ledger=self._state.ledger[0].rpartition(" ")[0] if self._state.ledger else None,
+            is_inferring_switches=self._surveyor.is_survey_due(),
         )
-        return add_risks(self._model.manifest, status)
+        manifest = self._model.manifest
+        return add_risks(manifest, add_switches(manifest, status, self._workers))
 
     async def probe_model(self, manifest: ModelManifest) -> PoolCapacity:
         return await self._model_probes.probe_model(manifest, self._describe_pool({})[0])
@@ -377,7 +386,7 @@ class Coordinator:
                 for name, health in report.healths.items()
                 if health.is_excluded or health.has_timed_out
             }
-            layer, switch = message.layer, session.registration.switch
+            layer, switch = message.layer, self._workers.get_switch(session.name)
             coordinators = self._peers.list_weight_sources(layer)
             if layer not in self._layer_files.missing_layers:
                 coordinators.append((self._settings.name, self._address))
@@ -385,6 +394,8 @@ class Coordinator:
             session.connection.send(sources)
         elif isinstance(message, ModelProbeResult):
             self._model_probes.handle_result(session, message)
+        elif isinstance(message, TransferTestResult):
+            self._surveyor.handle_result(session, message)
         elif leader and isinstance(message, WorkerReport):
             incarnation, address = session.connection.peer_incarnation, session.registration.address
             leader.controller.handle_report(now_s, session.name, incarnation, address, message)
@@ -506,6 +517,7 @@ class Coordinator:
         pipelines = state.layout.pipelines
         self._pipeline_ids = state.layout.get_pipeline_ids()
         self._directory.drained_nodes = state.drained_nodes
+        self._workers.switch_map = state.switch_map
         self._peers.update_peers(state.coordinators, state.registration_revisions)
         self._ledger_host.apply_control_state(state)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
@@ -605,6 +617,13 @@ class Coordinator:
                 self._handle_worker_message(session, session.report)
         self._broadcast_report()
 
+    def _is_manager(self) -> bool:
+        """Whether this coordinator maintains the layout and the switch map."""
+        return self._get_eligible_coordinators()[:1] == [self._settings.name]
+
+    def _has_running_requests(self) -> bool:
+        return any(leader.load.running_count for leader in self._router.leaders.values())
+
     async def _maintain_layout(self) -> None:
         manager = LayoutManager(
             self._model.manifest, self._settings.pool, self._store, self._workers, self._router
@@ -612,8 +631,7 @@ class Coordinator:
         while True:
             await asyncio.sleep(LAYOUT_INTERVAL_S)
             is_settled = get_time_s() - self._started_s > WORKER_RECONNECT_S
-            is_manager = self._get_eligible_coordinators()[:1] == [self._settings.name]
-            if is_manager and (is_settled or not self._state.layout.pipelines):
+            if self._is_manager() and (is_settled or not self._state.layout.pipelines):
                 with contextlib.suppress(StoreUnavailableError):
                     await manager.update_layout(
                         self._state, get_isolated_names(self._list_reports())

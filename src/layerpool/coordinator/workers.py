@@ -29,6 +29,7 @@ from layerpool.protocol.messages import (
     WitnessReport,
     WorkerReport,
 )
+from layerpool.protocol.switches import SwitchMap
 from layerpool.settings import Address
 from layerpool.transport.connection import Connection, PeerRefusedError
 
@@ -86,6 +87,7 @@ class WorkerRegistry:
         witnesses: WitnessService | None = None,
     ) -> None:
         self.sessions: dict[str, WorkerSession] = {}
+        self.switch_map = SwitchMap()
         self._manifest = manifest
         self._on_message = on_message
         self._on_disconnect = on_disconnect
@@ -102,6 +104,11 @@ class WorkerRegistry:
     @property
     def is_store_current(self) -> bool:
         return self._witnesses is None or self._witnesses.guard.is_current
+
+    def get_switch(self, name: str) -> str:
+        """Return the label of a connected worker, or else its inferred group."""
+        session = self.sessions.get(name)
+        return self.switch_map.get_switch(name, session.registration.switch if session else "")
 
     def count_responsive_sessions(self) -> int:
         now_s = get_time_s()
@@ -157,9 +164,7 @@ class WorkerRegistry:
         origins = origins[first_index:] + origins[:first_index]
         degraded_peers = [peer for peer in peers if peer[0] in degraded_nodes]
         peers = [peer for peer in peers if peer[0] not in degraded_nodes]
-        near_peers = [
-            p for p in peers if self.sessions[p[0]].registration.switch == switch
-        ] or peers
+        near_peers = [peer for peer in peers if self.get_switch(peer[0]) == switch] or peers
         far_peers = [peer for peer in peers if peer not in near_peers][:MAX_WEIGHT_SOURCE_COUNT]
         return WeightSources(
             layer,

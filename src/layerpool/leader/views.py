@@ -15,6 +15,7 @@ from layerpool.planner.interface import NodeView, StartedMove
 from layerpool.planner.snapshot import get_warm_backlog_limit
 from layerpool.protocol.plans import get_owners
 from layerpool.protocol.routes import Route
+from layerpool.protocol.switches import SwitchMap
 from layerpool.scheduler.scheduler import Scheduler
 
 REPORT_AGE_S = 0.3
@@ -41,6 +42,7 @@ class ViewTable:
         self.missing_layers: frozenset[int] = frozenset()  # no coordinator or origin has them
         self.started_moves: list[StartedMove] = []  # written by `MoveTable`
         self.remote_copy_rates: dict[str, float] = {}  # as in `Assignment`, by member
+        self.switch_map = SwitchMap()
         self.get_drained_names = get_drained_names
         self._layer_count = layer_count
         self._scheduler = scheduler
@@ -157,6 +159,7 @@ class ViewTable:
     ) -> NodeView:
         """An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut."""
         report = member.report
+        switch = self.switch_map.get_switch(member.name, report.switch)
         return NodeView(
             name=member.name,
             memory_bytes=member.report.usable_memory_bytes,
@@ -178,5 +181,6 @@ class ViewTable:
             is_stop_imminent=report.is_stop_imminent,
             round_trip_s=report.round_trip_s,
             failure_domain=report.failure_domain,
-            switch=report.switch,
+            switch=switch,
+            uplink_bytes_per_s=self.switch_map.get_uplink_rate(switch),
         )

@@ -265,6 +265,16 @@ class PeerTestRequest(Message, frozen=True):
     timeout_s: float
 
 
+class TransferTestRequest(Message, frozen=True):
+    """After `delay_s`, the worker downloads zeros for `duration_s`, and sends the result."""
+
+    test_id: int
+    source: Address
+    delay_s: float
+    duration_s: float
+    port_bytes_per_s: float  # typical; it sets the window
+
+
 class WeightSources(Message, frozen=True):
     layer: int
     peers: list[tuple[str, Address]]  # on the recipient's switch, if any is
@@ -307,6 +317,13 @@ class PeerTestResult(Message, frozen=True):
     test_id: int
     peer: str
     error: str  # empty after a success
+
+
+class TransferTestResult(Message, frozen=True):
+    test_id: int
+    bytes_per_s: float | None  # None if the download did not start in time
+    port_received_bytes_per_s: float  # of all the worker's traffic meanwhile
+    port_sent_bytes_per_s: float
 
 
 class RouteProgress(Record, frozen=True):
@@ -371,6 +388,8 @@ class WorkerReport(Message, frozen=True):
     switch: str = ""  # as in its `Registration`
     reads_tcp_state: bool = False  # so `sent_microbatch_counts` omits a connection that is cut
     is_link_full: bool = False
+    # By peer: the payload that it receives. Empty unless its pipeline has a known switch.
+    received_bytes_per_s: dict[str, float] = msgspec.field(default_factory=dict)
 
     @property
     def has_hung_job(self) -> bool:

@@ -121,7 +121,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     has_cut_link: bool = False  # `explanation` names a link that the plans avoid
     is_origin: bool = False  # also while it is unreachable
     was_in_service: bool = False  # it became unreachable with layers, or without a drain reason
-    switch: str = ""  # the worker's `--switch` label; empty: unknown
+    switch: str = ""  # the worker's `--switch` label, or else its inferred group; empty: unknown
     clone_hosts: list[str] = []  # of refused workers that have its credentials
     version: str = ""  # of layerpool, at its last connection; empty: unknown
 
@@ -169,6 +169,19 @@ class PipelineStatus(msgspec.Struct, kw_only=True):
     move_counts: MoveCounts = msgspec.field(default_factory=MoveCounts)
 
 
+class SwitchStatus(msgspec.Struct, kw_only=True):
+    name: str
+    nodes: list[str]
+    is_inferred: bool  # no worker has this name as its label
+    uplink_bytes_per_s: float  # each way; a typical port's rate unless `is_uplink_measured`
+    is_uplink_measured: bool
+    sent_bytes_per_s: float  # by its workers to others, in the last seconds
+    received_bytes_per_s: float
+    loss_effect: LossEffect | None  # of losing all its workers now; None during an outage
+    lost_speed_fraction: float  # of the pool's
+    replayed_stream_count: int  # those of the pipelines that would lose a layer's every copy
+
+
 class PoolStatus(msgspec.Struct, kw_only=True):
     model: str
     layer_count: int
@@ -181,6 +194,8 @@ class PoolStatus(msgspec.Struct, kw_only=True):
     warnings: list[Diagnosis] = []  # faults that the pool serves in spite of, and risks
     is_admitting: bool = False  # new requests are accepted; without `is_ready`, they wait
     ledger: str | None = None  # the coordinator that has claimed the request ledger
+    switches: list[SwitchStatus] = []
+    is_inferring_switches: bool = False  # a survey is due or running
 
 
 def format_layers(layers: Iterable[int]) -> str:

@@ -171,6 +171,7 @@ class Connection:
             raise EOFError(f"connection with {self.peer.name!r} closed")
         header, payload = frame
         self._link.received_bytes += len(payload)
+        self._link.uplink.received_bytes[self.peer.name] += len(payload)
         message = decode_header(header)
         if isinstance(message, Refusal):
             raise PeerRefusedError(message.reason)

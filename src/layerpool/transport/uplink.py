@@ -11,6 +11,8 @@ from layerpool.environment import get_time_s
 from layerpool.protocol.messages import TrafficClass
 
 PREFETCH_UPLINK_SHARE = 0.1  # for all members together
+RATE_INTERVAL_S = 5.0
+MIN_REPORTED_BYTES_PER_S = 1e4
 
 
 class UplinkPacer:
@@ -21,6 +23,19 @@ class UplinkPacer:
         self._switches: Mapping[str, str] = {}
         self._copy_bytes_per_s = self._prefetch_bytes_per_s = math.inf
         self._free_s: dict[bool, float] = defaultdict(lambda: -math.inf)  # by `is_prefetch`
+        self.received_bytes: dict[str, int] = defaultdict(int)  # by peer, since `_counted_s`
+        self.received_bytes_per_s: dict[str, float] = {}  # as in `WorkerReport`
+        self._counted_s = get_time_s()
+
+    def update_received_rates(self) -> None:
+        if (elapsed_s := get_time_s() - self._counted_s) >= RATE_INTERVAL_S:
+            self.received_bytes_per_s = {
+                peer: size_bytes / elapsed_s
+                for peer, size_bytes in self.received_bytes.items()
+                if self._switches and size_bytes >= MIN_REPORTED_BYTES_PER_S * elapsed_s
+            }
+            self.received_bytes.clear()
+            self._counted_s = get_time_s()
 
     def set_topology(
         self,

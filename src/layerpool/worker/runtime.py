@@ -207,6 +207,7 @@ class WorkerRuntime:
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
             is_link_full=self._link_monitor.is_full,
+            received_bytes_per_s=self._endpoint.link.uplink.received_bytes_per_s,
             reads_tcp_state=sys.platform == "linux",
             sleep_s=self.executor.remaining_sleep_s,
         )
@@ -367,6 +368,7 @@ class WorkerRuntime:
             self._populator.populate_ranges(self._memory.prepare_pages())
             self._populator.populate_new_blocks()
             self._link_monitor.record_traffic()
+            self._endpoint.link.uplink.update_received_rates()
             self._time_use.sample_waits()
             self._resident_bytes = self._host.get_resident_bytes()
             self._peak_resident_bytes = max(self._peak_resident_bytes, self._resident_bytes)

@@ -32,6 +32,7 @@ from layerpool.protocol.messages import (
     Release,
     ReportInterval,
     RevokedCertificates,
+    TransferTestRequest,
     WeightSources,
     Welcome,
     WitnessReport,
@@ -51,6 +52,7 @@ from layerpool.worker.host import Host
 from layerpool.worker.links import CHANNELS
 from layerpool.worker.node import LeaderMessage
 from layerpool.worker.probes.peers import run_peer_test, serve_echo
+from layerpool.worker.probes.transfer import run_transfer_test
 from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.weights.server import WeightServer
 
@@ -381,6 +383,8 @@ class Worker:
             self._get_runtime().start_model_probe(message, self._thread_count, connection.send)
         elif isinstance(message, PeerTestRequest):
             self._tasks.start_task(run_peer_test(self._endpoint, message, connection.send))
+        elif isinstance(message, TransferTestRequest):
+            self._tasks.start_task(run_transfer_test(self._endpoint, message, connection.send))
         elif isinstance(message, LogRequest):
             if (node := self._get_runtime().node).plans:
                 connection.send(node.sequence_log.export_log(node.stamp))

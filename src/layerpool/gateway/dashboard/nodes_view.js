@@ -103,7 +103,7 @@ export class NodesView {
     const isActive = isDesktop(node) && !isDown(node);
     const cells = {
       name: [
-        describe("strong", { title: `${node.address} ${node.failure_domain}` }, node.name),
+        describe("strong", { title: `${node.address} ${node.failure_domain} ${node.switch}` }, node.name),
         this.#status.pipelines.length > 1 && Boolean(pipeline) &&
           describeText("muted unbroken", ` pipeline ${pipeline.pipeline_id}`),
         Boolean(node.version) && describeText("muted unbroken", ` v${node.version}`),

@@ -6,6 +6,7 @@ import { NodesView } from "./nodes_view.js";
 import { renderOutages } from "./outages_view.js";
 import { renderPipelines } from "./pipelines_view.js";
 import { renderSummary } from "./summary_view.js";
+import { renderSwitches } from "./switches_view.js";
 import { TrafficHistory } from "./traffic_history.js";
 
 export class PoolView {
@@ -39,6 +40,7 @@ export class PoolView {
     renderSummary(status, this.#history.poolSamples.at(-1).tokens_per_s, this.#prefixHitRate);
     this.#nodesView.render(status);
     renderPipelines(status.pipelines);
+    renderSwitches(status.switches);
     renderOutages(outages, this.#history.startS);
     renderMoves(cutovers);
     renderTransfers(status.nodes);

@@ -97,6 +97,7 @@ class WarmUp:
         """At true cost and link rates, let the planner measure nodes and place the layers."""
         await self._set_rebalancing(True)
         await self._wait_for_link_estimates()
+        await self._wait_for_switch_survey()
         await self._wait_for_standbys("loading standbys")
         load.start_calibration(self._stream_count, self._options.calibration_s)
         end_s = get_time_s() + self._options.calibration_s
@@ -169,6 +170,16 @@ class WarmUp:
 
         await self._wait_for_step(
             "measuring links", get_measured_fraction, LINK_MEASUREMENT_TIMEOUT_S
+        )
+
+    async def _wait_for_switch_survey(self) -> None:
+        """The next steps lift the limits of the links that it measures."""
+        await self._wait_for_step(
+            "inferring switches",
+            lambda: (
+                not (self._monitor.status and self._monitor.status.is_inferring_switches) or None
+            ),
+            LINK_MEASUREMENT_TIMEOUT_S,
         )
 
     async def _set_links_limited(self, is_limited: bool) -> None:
