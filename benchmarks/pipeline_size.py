@@ -19,7 +19,7 @@ def print_size(node_count: int) -> None:
     indexes = [int((index + 0.5) * len(desktops) / node_count) for index in range(node_count)]
     nodes = [desktops[index] for index in indexes]
     stream_count = SCENARIO["load"]["concurrency"] * node_count // len(desktops)
-    pool = Pool(nodes, SCENARIO["model"]["layer_count"], stream_count).run(120, copy_interval_s=1)
+    pool = Pool(nodes, SCENARIO["model"]["layer_count"], stream_count).run(120)
     pool_speed = sum(speed for speed, _ in desktops)
     rate = pool.predict_rate() * pool_speed / sum(speed for speed, _ in nodes)
     copy_counts = [

@@ -9,7 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from layerpool.planner.division.layout import PIPELINE_NODE_COUNT, plan_pool
+from layerpool.planner.division.layout import plan_pool
+from layerpool.planner.division.zones import PIPELINE_NODE_COUNT
 from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.measurements import LayerCost

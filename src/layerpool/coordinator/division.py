@@ -29,15 +29,14 @@ from layerpool.settings import PoolSettings
 from layerpool.store.interface import Store
 
 MAX_REMOVED_PIPELINE_COUNT = 40  # three keys each; etcd allows 128 operations per commit
-SETTLE_DURATION_S = 120.0
-"""New members get this long to take layers, and a new pipeline to fill, before the next split."""
-MIN_BUSY_SPLIT_PIPELINE_COUNT = 15  # a split then takes at most 1/16 of the nodes
+SETTLE_DURATION_S = 20.0  # for which all pipelines have served, before the next split
+MIN_BUSY_SPLIT_PIPELINE_COUNT = 4  # a split then takes at most a fifth of the nodes
 SLOW_LINK_RATIO = 0.5  # of the median rate
 SLOW_LINK_DELAY_S = 60.0
 """A link counts as typical until it has been slow for this long. Workers probe at different times,
 so a change of the whole network would otherwise dissolve pipelines."""
 LIGHT_LOAD_STREAMS_PER_NODE = 4  # a quarter of the peak, which half of the nodes can serve
-MAX_SPLIT_DELAY_S = 3600.0
+MIN_SPLIT_DELAY_S, MAX_SPLIT_DELAY_S = 120.0, 3600.0  # after a failure
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +70,7 @@ class SplitBackoff:
     def record_failure(self, now_s: float) -> None:
         is_repeated = now_s < self.end_s + MAX_SPLIT_DELAY_S
         self._delay_s = (
-            min(2 * self._delay_s, MAX_SPLIT_DELAY_S) if is_repeated else SETTLE_DURATION_S
+            min(2 * self._delay_s, MAX_SPLIT_DELAY_S) if is_repeated else MIN_SPLIT_DELAY_S
         )
         self.end_s = now_s + self._delay_s
 
@@ -95,8 +94,7 @@ class LayoutManager:
         self._absent_since_s: dict[str, float] = {}
         self._link_filter = LinkRateFilter()
         self._split_backoff = SplitBackoff()
-        self._layout_version = 0
-        self._changed_s = get_time_s()
+        self._unready_s = get_time_s()
 
     async def update_layout(self, state: ControlState, isolated_names: Collection[str]) -> None:
         """`isolated_names` cannot reach their peers, so they count for no pipeline's memory."""
@@ -121,7 +119,13 @@ class LayoutManager:
             now_s, {name: report.link_bytes_per_s for name, report in reports.items()}
         )
         nodes = {
-            name: _create_view(name, report, link_rates[name], name in unusable_names)
+            name: _create_view(
+                name,
+                report,
+                link_rates[name],
+                self._workers.get_switch(name),
+                name in unusable_names,
+            )
             for name, report in reports.items()
         }
         if (
@@ -132,8 +136,8 @@ class LayoutManager:
         unready_ids = {
             k for k in layout.pipelines if self._router.get_pipeline_state(k) != "serving"
         }
-        if layout.version != self._layout_version or unready_ids:
-            self._layout_version, self._changed_s = layout.version, now_s
+        if unready_ids:
+            self._unready_s = now_s
         pipeline_ids = layout.get_pipeline_ids()
         self._absent_since_s = {
             name: self._absent_since_s.get(name, now_s)
@@ -207,11 +211,11 @@ class LayoutManager:
             len(loads) >= MIN_BUSY_SPLIT_PIPELINE_COUNT
             or stream_count <= LIGHT_LOAD_STREAMS_PER_NODE * node_count
         )
-        return is_change_allowed and now_s - self._changed_s >= SETTLE_DURATION_S
+        return is_change_allowed and now_s - self._unready_s >= SETTLE_DURATION_S
 
 
 def _create_view(
-    name: str, report: WorkerReport, link_rate: float, is_unusable: bool
+    name: str, report: WorkerReport, link_rate: float, switch: str, is_unusable: bool
 ) -> PoolNodeView:
     assert report.probe is not None
     return PoolNodeView(
@@ -221,4 +225,5 @@ def _create_view(
         link_bytes_per_s=link_rate,
         disk_layers=report.disk_layers,
         owns_layers=bool(report.owned_layers),
+        switch=switch,
     )

@@ -108,6 +108,7 @@ def _divide_workers(
             link_bytes_per_s=worker.link_bytes_per_s,
             disk_layers=frozenset(),
             owns_layers=False,
+            switch=worker.switch,
         )
         for worker in workers
         if worker.costs

@@ -200,3 +200,4 @@ class PoolNodeView:
     link_bytes_per_s: float
     disk_layers: frozenset[int]
     owns_layers: bool
+    switch: str = ""  # as in `NodeView`

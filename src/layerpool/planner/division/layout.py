@@ -3,36 +3,32 @@
 from __future__ import annotations
 
 import math
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass, field
 from statistics import median
 
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.division.split import select_stored_route
+from layerpool.planner.division.zones import SHRINK_RATIO, Zones
 from layerpool.planner.estimation.layer_costs import predict_nominal_duration_s
 from layerpool.planner.interface import PoolNodeView
 from layerpool.planner.memory import can_serve_during_drains
 from layerpool.planner.packing import can_hold_model
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 
-PIPELINE_NODE_COUNT = 16
-"""The least number of nodes per pipeline for which the pool adds a pipeline.
-
-By the planner's cost model, 300 nodes deliver 8,354 tokens/s with 10 per pipeline, 8,708 with 16,
-8,139 with 20 and 7,520 with 40. See journal/pool-division.md.
-"""
-
-SHRINK_RATIO = 0.75  # pipelines are dissolved below this share of the nodes or memory to add one
-COPY_COUNT = 2.75  # of each layer with its cache: the owner's and the standbys'
-CACHE_TOKENS_PER_NODE = 22_000  # at peak load, with headroom
 MIN_RELATIVE_RATE = 0.25  # a node with less of the median speed or link rate adds no capacity
 ABSENCE_TIMEOUT_S = 120.0
 RESTART_TIMEOUT_S = 10.0  # wait for absent members before removing a pipeline that cannot run
 MAX_SIZE_RATIO = 2.5  # pipelines this much too large are split even if the weights must be fetched
 IMBALANCE_RATIO = 1.6  # of total speeds, above which a node changes pipeline
+MAX_SWITCH_SPEED_RATIO = 1.15  # to the mean; up to it, a pipeline takes more nodes of its switches
+PIPELINES_PER_CHANGE = 4  # at most one of this many dissolves, splits or is balanced at a time
+MAX_LEAVING_FRACTION = 0.25  # of a pipeline's nodes, to pipelines on their own switches
+MIN_STAYING_NODE_COUNT = 6  # during those moves; the pipeline is then slow enough to get others
 
 
-@dataclass
+@dataclass(eq=False)
 class _Pipeline:
     nodes: list[str] = field(default_factory=list)
     leaving_nodes: list[str] = field(default_factory=list)
@@ -46,6 +42,8 @@ class _Pipeline:
 
 
 class _PoolPlanner:
+    zones: Zones  # from `set_zones` on
+
     def __init__(
         self,
         layout: PoolLayout,
@@ -119,28 +117,32 @@ class _PoolPlanner:
         assigned = {node for pipeline in self.pipelines.values() for node in pipeline.nodes}
         return [n for n in self.nodes if n not in assigned and n not in self.draining_names]
 
-    def estimate_capacity(self) -> float:
-        """Return how many pipelines the nodes and their memory support, with warm standbys."""
-        useful = [view for name, view in self.nodes.items() if self.speeds[name] > 0]
-        if not useful:
-            return 0.0
-        layer_count = self.manifest.layer_count
-        cache_bytes = CACHE_TOKENS_PER_NODE * layer_count * self.manifest.cache_bytes_per_token
-        spare_bytes = sum(view.memory_bytes / COPY_COUNT - cache_bytes for view in useful)
-        return min(
-            len(useful) / PIPELINE_NODE_COUNT, spare_bytes / max(self.manifest.weight_bytes, 1)
+    def set_zones(self, fixed_count: int | None) -> None:
+        pipelines = [pipeline.staying_nodes for pipeline in self.active_pipelines]
+        self.zones = Zones(self.manifest, self.nodes, self.speeds, pipelines, fixed_count)
+
+    def limit_pipeline_counts(self) -> None:
+        """Add no pipeline. One that dissolves may still become active again."""
+        homes = Counter(self.zones.find_home(p.staying_nodes) for p in self.pipelines.values())
+        self.zones.counts = {zone: min(n, homes[zone]) for zone, n in self.zones.counts.items()}
+
+    def list_pipelines(self, zone: str) -> list[_Pipeline]:
+        return [p for p in self.active_pipelines if self.zones.find_home(p.staying_nodes) == zone]
+
+    def count_missing_pipelines(self, zone: str) -> int:
+        return self.zones.counts[zone] - len(self.list_pipelines(zone))
+
+    def filter_nodes(self, names: Iterable[str], zone: str) -> list[str]:
+        return [name for name in names if name in self.nodes and self.zones.get_zone(name) == zone]
+
+    def list_leaving_nodes(self, zone: str) -> list[str]:
+        return self.filter_nodes(
+            (n for p in self.pipelines.values() for n in p.leaving_nodes), zone
         )
 
-    def choose_pipeline_count(self, fixed_count: int | None) -> int:
-        if fixed_count is not None:
-            return fixed_count
-        capacity = self.estimate_capacity()
-        members = [node for pipeline in self.pipelines.values() for node in pipeline.nodes]
-        absent_count = sum(node not in self.nodes for node in members)
-        tolerated = (capacity + absent_count / PIPELINE_NODE_COUNT) / SHRINK_RATIO
-        if len(self.active_pipelines) > tolerated:
-            return max(1, int(tolerated))
-        return max(1, int(capacity), len(self.active_pipelines))
+    @property
+    def max_change_count(self) -> int:
+        return max(1, len(self.pipelines) // PIPELINES_PER_CHANGE)
 
     def remove_absent_nodes(self, absent_durations_s: dict[str, float]) -> None:
         """A pipeline that cannot run keeps its absent members, which may return with its cache."""
@@ -183,7 +185,10 @@ class _PoolPlanner:
                 del self.pipelines[pipeline_id]
 
     def distribute_nodes(self, names: list[str], pipelines: list[_Pipeline]) -> None:
-        """Give each node, fastest first, to a pipeline with little speed that lacks its layers."""
+        """Give each node, fastest first, to a pipeline with little speed that lacks its layers.
+
+        If they are on several switches, each switch's nodes stay together as far as possible.
+        """
         if not names:
             return
         speeds = [self.sum_speeds(pipeline.staying_nodes) for pipeline in pipelines]
@@ -192,20 +197,47 @@ class _PoolPlanner:
             set[int]().union(*(self.nodes[n].disk_layers for n in p.nodes if n in self.nodes))
             for p in pipelines
         ]
-        for name in sorted(names, key=lambda n: (-self.speeds[n], -self.nodes[n].memory_bytes, n)):
-            disk_layers = self.nodes[name].disk_layers
-            indexes = [i for i, flag in enumerate(is_serving) if not flag] or range(len(pipelines))
+        switches = [{self.nodes[n].switch for n in p.nodes if n in self.nodes} for p in pipelines]
+        is_mixed = len({self.nodes[name].switch for name in names}.union(*switches)) > 1
+        mean_speed = (sum(speeds) + self.sum_speeds(names)) / len(pipelines)
+        for view in sorted(
+            (self.nodes[name] for name in names),
+            key=lambda view: (view.switch, -self.speeds[view.name], -view.memory_bytes, view.name),
+        ):
+            name, disk_layers = view.name, view.disk_layers
+            indexes = [
+                i
+                for i in range(len(pipelines) if is_mixed and view.switch else 0)
+                if view.switch in switches[i] and speeds[i] < MAX_SWITCH_SPEED_RATIO * mean_speed
+            ]
+            indexes = indexes or [i for i, flag in enumerate(is_serving) if not flag]
+            indexes = indexes or list(range(len(pipelines)))
             max_speed = min(speeds[i] for i in indexes) + self.speeds[name] / 2
             index = min(
                 (i for i in indexes if speeds[i] <= max_speed),
                 key=lambda i: (-len(disk_layers - stored_layers[i]), speeds[i]),
             )
+            switches[index].add(view.switch)
             pipelines[index].nodes.append(name)
             speeds[index] += self.speeds[name]
             stored_layers[index] |= disk_layers
             is_serving[index] = is_serving[index] or self.can_serve_full_context(
                 pipelines[index].staying_nodes
             )
+
+    def assign_nodes(self, names: list[str]) -> None:
+        """The nodes of a zone without a pipeline serve in those of other zones."""
+        for zone in self.zones.counts:
+            pipelines = self.list_pipelines(zone) or self.active_pipelines
+            self.distribute_nodes(self.filter_nodes(names, zone), pipelines)
+
+    def create_layout(self) -> None:
+        names = sorted(self.get_unassigned_nodes())
+        for zone, count in self.zones.counts.items():
+            self.create_pipelines(self.filter_nodes(names, zone), count)
+        if not self.pipelines:
+            self.add_pipeline(_Pipeline(names))
+        self.assign_nodes(self.get_unassigned_nodes())
 
     def create_pipelines(self, names: list[str], max_count: int) -> bool:
         """Divide `names` into as many pipelines as can serve, and return whether any can."""
@@ -234,9 +266,10 @@ class _PoolPlanner:
     def list_useful_nodes(self, pipeline: _Pipeline) -> list[str]:
         return [node for node in pipeline.staying_nodes if self.speeds.get(node)]
 
-    def select_leaving_node(self, pipeline: _Pipeline, rank: int) -> str | None:
+    def select_leaving_node(self, pipeline: _Pipeline, zone: str, rank: int) -> str | None:
         """Return the member of about the `rank`-th speed that `pipeline` can serve without."""
-        members = sorted(self.list_useful_nodes(pipeline), key=lambda n: (self.speeds[n], n))
+        members = self.filter_nodes(self.list_useful_nodes(pipeline), zone)
+        members.sort(key=lambda name: (self.speeds[name], name))
         offset = rank % max(len(members), 1)
         for node in members[offset:] + members[:offset]:
             remaining = (name for name in pipeline.staying_nodes if name != node)
@@ -244,116 +277,149 @@ class _PoolPlanner:
                 return node
         return None
 
-    def get_pipeline_size(self, count: int) -> int:
-        return max(1, len(self.nodes.keys() - self.draining_names) // count)
+    def get_pipeline_size(self, zone: str) -> int:
+        names = self.filter_nodes(self.nodes.keys() - self.draining_names, zone)
+        return max(1, len(names) // max(self.zones.counts[zone], 1))
 
-    def select_stored_nodes(self, names: list[str], count: int) -> list[str] | None:
-        """Return those of `names` that can start one of `count` pipelines without a download."""
-        size = self.get_pipeline_size(count)
+    def select_stored_nodes(self, names: list[str], zone: str) -> list[str] | None:
+        """Return those of `names` that can start a pipeline of `zone` without a download."""
+        size = self.get_pipeline_size(zone)
         pipelines = {node: p for p in self.active_pipelines for node in p.nodes}
 
         def is_available(name: str, selected: list[str]) -> bool:
             if (pipeline := pipelines.get(name)) is None:
                 return True
-            remaining = [node for node in pipeline.nodes if node not in (name, *selected)]
+            remaining = [node for node in pipeline.staying_nodes if node not in (name, *selected)]
             token_count = pipeline.required_token_count
             return len(remaining) >= size - 1 and self.can_serve_full_context(
                 remaining, token_count
             )
 
-        layers_per_speed = self.manifest.layer_count * count / (sum(self.speeds.values()) or 1.0)
+        zone_speed = self.sum_speeds(self.filter_nodes(self.nodes, zone)) or 1.0
+        layers_per_speed = self.manifest.layer_count * self.zones.counts[zone] / zone_speed
         shares = {name: layers_per_speed * self.speeds[name] for name in names if self.speeds[name]}
-        candidates = [self.nodes[name] for name in sorted(shares)]
+        candidates = sorted((self.nodes[n] for n in shares), key=lambda v: (v.owns_layers, v.name))
         selected = select_stored_route(self.manifest, candidates, shares, is_available)
         return selected if selected and len(selected) <= size + 1 else None
 
-    def group_free_nodes(self, count: int, free_nodes: list[str], may_fetch: bool) -> None:
+    def group_free_nodes(self, zone: str, may_fetch: bool) -> None:
         """Form pipelines of nodes that are in none, if they are enough."""
-        size = self.get_pipeline_size(count)
-        missing_count = count - len(self.active_pipelines)
+        free_nodes = self.filter_nodes(self.get_unassigned_nodes(), zone)
+        size, missing_count = self.get_pipeline_size(zone), self.count_missing_pipelines(zone)
         if not (ready_count := min(missing_count, int(len(free_nodes) / (SHRINK_RATIO * size)))):
             return
         by_speed = sorted(free_nodes, key=lambda node: (self.speeds[node], node))
         taken_count = min(len(by_speed), ready_count * (size + 1))
         taken = [by_speed[i * len(by_speed) // taken_count] for i in range(taken_count)]
-        if may_fetch or self.select_stored_nodes(taken, count):
+        if may_fetch or self.select_stored_nodes(taken, zone):
             self.create_pipelines(taken, ready_count)
 
-    def start_split(self, count: int, may_fetch: bool) -> bool:
+    def start_split(self, zone: str, may_fetch: bool) -> bool:
         """Start to vacate the nodes of one more pipeline, and return whether there are any."""
-        members = [node for p in self.active_pipelines for node in self.list_useful_nodes(p)]
-        names = self.select_stored_nodes(members, count)
+        pipelines = self.active_pipelines
+        members = self.filter_nodes((n for p in pipelines for n in self.list_useful_nodes(p)), zone)
+        names = self.select_stored_nodes(members, zone)
         if names is None and not may_fetch:
             return False
         names = names or []
-        for pipeline in self.active_pipelines:
-            pipeline.leaving_nodes = [node for node in pipeline.nodes if node in names]
-        while len(names) < self.get_pipeline_size(count) or not self.can_serve_full_context(names):
-            pipeline = max(self.active_pipelines, key=lambda p: self.sum_speeds(p.staying_nodes))
-            if (node := self.select_leaving_node(pipeline, len(names))) is None:
-                for pipeline in self.active_pipelines:
-                    pipeline.leaving_nodes = []
+        for pipeline in pipelines:
+            pipeline.leaving_nodes += [node for node in pipeline.nodes if node in names]
+        while len(names) < self.get_pipeline_size(zone) or not self.can_serve_full_context(names):
+            sources = [p for p in pipelines if not set(members).isdisjoint(p.staying_nodes)]
+            source = max(sources or pipelines, key=lambda p: self.sum_speeds(p.staying_nodes))
+            if (node := self.select_leaving_node(source, zone, len(names))) is None:
+                for pipeline in pipelines:
+                    pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n not in names]
                 return False
-            pipeline.leaving_nodes.append(node)
+            source.leaving_nodes.append(node)
             names.append(node)
         return True
 
-    def dissolve_pipelines(self, count: int) -> None:
-        """Dissolve the slowest pipelines, at most a quarter of all at a time."""
-        dissolving_count = len(self.pipelines) - len(self.active_pipelines)
-        limit = max(1, len(self.pipelines) // 4) - dissolving_count
-        by_speed = sorted(
-            self.active_pipelines, key=lambda pipeline: self.sum_speeds(pipeline.nodes)
-        )
-        for pipeline in by_speed[: max(0, min(len(by_speed) - count, limit))]:
-            pipeline.is_dissolving, pipeline.leaving_nodes = True, []
+    def finish_moves(self, zone: str) -> None:
+        """Release the vacated nodes. Those of a split wait for each other, and form a pipeline."""
+        leaving = self.list_leaving_nodes(zone)
+        vacated = [node for node in leaving if not self.nodes[node].owns_layers]
+        is_enough = len(leaving) >= SHRINK_RATIO * self.get_pipeline_size(zone)
+        is_split = is_enough and self.count_missing_pipelines(zone) > 0
+        if not (is_split and (vacated != leaving or self.create_pipelines(vacated, 1))):
+            self.release_nodes(vacated)
 
-    def balance_pipelines(self) -> None:
-        """Vacate one node of the fastest pipeline if the slowest is far behind."""
-        by_speed = sorted(
-            self.active_pipelines, key=lambda pipeline: self.sum_speeds(pipeline.nodes)
-        )
-        slowest, fastest = by_speed[0], by_speed[-1]
-        has_more_nodes = (
-            len(self.list_useful_nodes(fastest)) >= len(self.list_useful_nodes(slowest)) + 3
-        )
-        low_speed, high_speed = self.sum_speeds(slowest.nodes), self.sum_speeds(fastest.nodes)
-        if has_more_nodes and high_speed > IMBALANCE_RATIO * low_speed:
-            node = self.select_leaving_node(fastest, len(fastest.nodes) // 2)
-            if node is not None and 2 * self.speeds[node] < high_speed - low_speed:
-                fastest.leaving_nodes.append(node)
+    def dissolve_pipelines(self) -> None:
+        """Dissolve those that block a drain, and the slowest of each zone that has too many."""
+        for pipeline in self.pipelines.values():
+            if self.blocks_drain(pipeline):
+                pipeline.is_dissolving, pipeline.leaving_nodes = True, []
+            elif pipeline.is_dissolving:
+                zone = self.zones.find_home(pipeline.staying_nodes)
+                pipeline.is_dissolving = self.count_missing_pipelines(zone) <= 0
+        for pipeline in sorted(self.active_pipelines, key=lambda p: self.sum_speeds(p.nodes)):
+            active_count = len(self.active_pipelines)
+            if active_count == 1 or len(self.pipelines) - active_count >= self.max_change_count:
+                break
+            if self.count_missing_pipelines(self.zones.find_home(pipeline.staying_nodes)) < 0:
+                pipeline.is_dissolving, pipeline.leaving_nodes = True, []
+        if not any(pipeline.is_ready for pipeline in self.active_pipelines):
+            for pipeline in self.pipelines.values():
+                pipeline.is_dissolving &= not pipeline.is_ready
 
-    def adapt_pipelines(self, count: int, may_fetch: bool, may_split: bool) -> None:
+    def balance_pipelines(self, zone: str) -> None:
+        """Vacate one node of each of the fastest pipelines, if the slowest are far behind."""
+        by_speed = sorted(self.list_pipelines(zone), key=lambda p: self.sum_speeds(p.nodes))
+        for slow, fast in zip(by_speed[: self.max_change_count], by_speed[::-1], strict=False):
+            has_more = len(self.list_useful_nodes(fast)) >= len(self.list_useful_nodes(slow)) + 3
+            low_speed, high_speed = self.sum_speeds(slow.nodes), self.sum_speeds(fast.nodes)
+            if has_more and high_speed > IMBALANCE_RATIO * low_speed:
+                node = self.select_leaving_node(fast, zone, len(fast.nodes) // 2)
+                if node is not None and 2 * self.speeds[node] < high_speed - low_speed:
+                    fast.leaving_nodes.append(node)
+
+    def vacate_remote_nodes(self, zone: str) -> None:
+        """Vacate the nodes of `zone` that serve in pipelines of others, if it has one itself."""
+        if not (own_pipelines := self.list_pipelines(zone)):
+            return
+        for pipeline in self.active_pipelines:
+            while (
+                pipeline not in own_pipelines
+                and pipeline.is_ready
+                and len(pipeline.leaving_nodes) < MAX_LEAVING_FRACTION * len(pipeline.nodes)
+                and len(self.list_useful_nodes(pipeline)) > MIN_STAYING_NODE_COUNT
+                and (node := self.select_leaving_node(pipeline, zone, 0))
+            ):
+                pipeline.leaving_nodes.append(node)
+
+    def adapt_pipelines(self, may_fetch: bool, may_split: bool) -> None:
         """Without `may_fetch`, a pipeline is added only if its members have its weights on disk.
 
         Until then they serve in the present pipelines, and so do nodes that join.
         """
-        for pipeline in self.pipelines.values():
-            if self.blocks_drain(pipeline):
-                pipeline.is_dissolving, pipeline.leaving_nodes = True, []
-            elif pipeline.is_dissolving and len(self.active_pipelines) < count:
-                pipeline.is_dissolving = False
-        self.dissolve_pipelines(count)
-        if not any(pipeline.is_ready for pipeline in self.active_pipelines):
-            for pipeline in self.pipelines.values():
-                pipeline.is_dissolving &= not pipeline.is_ready
-        leaving = [n for p in self.pipelines.values() for n in p.leaving_nodes if n in self.nodes]
-        vacated = [node for node in leaving if not self.nodes[node].owns_layers]
-        if len(self.active_pipelines) < count and vacated:
-            is_complete = len(vacated) == len(leaving)
-            is_enough = len(leaving) >= SHRINK_RATIO * self.get_pipeline_size(count)
-            if is_enough and (not is_complete or self.create_pipelines(vacated, 1)):
-                vacated = []
-        if len(self.active_pipelines) < count:
-            self.group_free_nodes(count, self.get_unassigned_nodes(), may_fetch)
-        free_nodes = [*self.get_unassigned_nodes(), *vacated]
-        self.release_nodes(vacated)
-        self.distribute_nodes(free_nodes, self.active_pipelines)
-        if leaving or len(self.active_pipelines) < len(self.pipelines):
-            return
-        is_due = len(self.pipelines) < count and (may_fetch or (may_split and not free_nodes))
-        if not (is_due and self.start_split(count, may_fetch)):
-            self.balance_pipelines()
+        self.dissolve_pipelines()
+        moving_zones = {zone for zone in self.zones.counts if self.list_leaving_nodes(zone)}
+        split_count = sum(self.count_missing_pipelines(zone) > 0 for zone in moving_zones)
+        dissolving = (pipeline for pipeline in self.pipelines.values() if pipeline.is_dissolving)
+        moving_zones |= {self.zones.find_home(pipeline.nodes) for pipeline in dissolving}
+        for zone, count in self.zones.counts.items():
+            own_count = len(self.list_pipelines(zone))
+            may_fetch_zone = may_fetch or count >= MAX_SIZE_RATIO * own_count
+            self.finish_moves(zone)
+            if self.count_missing_pipelines(zone) > 0:
+                self.group_free_nodes(zone, may_fetch_zone and (may_fetch or own_count > 0))
+            self.assign_nodes(free_nodes := self.filter_nodes(self.get_unassigned_nodes(), zone))
+            if zone in moving_zones:
+                continue
+            is_allowed = (
+                may_fetch or (may_fetch_zone and own_count) or (may_split and not free_nodes)
+            )
+            if (
+                is_allowed
+                and self.count_missing_pipelines(zone) > 0
+                and split_count < self.max_change_count
+                and self.start_split(zone, may_fetch_zone)
+            ):
+                split_count += 1
+                continue
+            self.vacate_remote_nodes(zone)
+            if not self.list_leaving_nodes(zone):
+                self.balance_pipelines(zone)
 
 
 def plan_pool(
@@ -390,16 +456,14 @@ def plan_pool(
     )
     planner.remove_absent_nodes(absent_durations_s)
     planner.remove_pipelines(idle_pipeline_ids, absent_durations_s)
-    count = planner.choose_pipeline_count(pipeline_count)
+    planner.set_zones(pipeline_count)
     if planner.pipelines:
         if not may_add_pipelines:
-            count = min(count, len(planner.pipelines))
+            planner.limit_pipeline_counts()
         is_idle = idle_pipeline_ids >= planner.pipelines.keys()
-        is_oversized = count >= MAX_SIZE_RATIO * len(planner.active_pipelines)
-        may_fetch = is_idle or is_oversized or pipeline_count is not None
-        planner.adapt_pipelines(count, may_fetch, may_split)
-    elif not planner.create_pipelines(names := sorted(planner.get_unassigned_nodes()), count):
-        planner.add_pipeline(_Pipeline(names))
+        planner.adapt_pipelines(is_idle or pipeline_count is not None, may_split)
+    else:
+        planner.create_layout()
     pipelines = {
         pipeline_id: PipelineMembers(tuple(p.nodes), tuple(p.leaving_nodes), p.is_dissolving)
         for pipeline_id, p in planner.pipelines.items()
