@@ -34,6 +34,7 @@ from layerpool.scheduler.validation import validate_table
 # Demand is recounted in a pass over all sequences; this keeps that to a few percent of a core.
 REFRESH_INTERVAL_PER_SEQUENCE_S = 0.0005
 MAX_REFRESH_INTERVAL_S = 0.6
+MIN_DECODE_REFRESH_INTERVAL_S = 0.03  # while all sequences decode; a budget takes 0.2 ms
 
 
 class Scheduler:
@@ -235,6 +236,8 @@ class Scheduler:
     def create_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         """Return the next microbatch of either route."""
         interval_s = REFRESH_INTERVAL_PER_SEQUENCE_S * len(self.sequences)
+        if self.demand.running_count == len(self.admitted) == len(self.sequences) > 0:
+            interval_s = max(interval_s, MIN_DECODE_REFRESH_INTERVAL_S)
         # Overdue decodes bypass `microbatch_count`, so `decode_row_count` must have counted them.
         ready_s = next(iter(self._queues.ready.values()), now_s)
         is_stale = self._refreshed_s <= ready_s and now_s - ready_s > MAX_READY_DELAY_S

@@ -1,0 +1,94 @@
+# One delay cost for both routes, and a lane for short prompts
+
+## Problem
+
+On six random days the running plan allowed 96% of the ceiling, and 85% was computed. The median first token took 8.4 s. The planner assumed
+that the prompt route computes every prompt. The scheduler had three rules that the plan did not know:
+
+- a fixed number of waiting prompts, beyond which the rest overflowed to the decode route;
+- a chunk size from the route's utilization;
+- up to 1.3 times the best microbatch count, if the measured gap exceeded the predicted one.
+
+## Method
+
+A simulated day took 12 minutes on the shared machine, and differs by 3 points between similar builds. So the variants ran in a **queue model**: the real
+`Scheduler` and `CostModel.get_timings` in front of one queue for each node, with preemption, slices, the minimum share, speed noise, and 3.5 ms
+for a hop beside its bytes. It has no copies, no memory limit and no quota stalls. A case is 300 s, and is either an annealed plan for 0.8 to 1.2 times the
+true prompt ratio, or the logged plans and throttles of a simulated day. All figures are points of work against the ceiling, in that model unless they say otherwise.
+
+## What the model showed
+
+**Overflow is harmful wherever a node has both routes.** On day 1020, ten seconds with overflow doubled the gap, and the prompt-only nodes fell from 96% to 62%
+busy. Decode microbatches preempt chunks, so prefill inside them starved the prompt route, whose backlog then kept the overflow on.
+Without any overflow, 14 cases gained 1.2 (11.6 on one), but a plan with too weak a prompt route lost 1.4, and the first token's p99 rose by 39%.
+
+**More microbatches for a longer gap fed back on itself.** On day 1056, eight stages got 12 microbatches. Their fixed costs lengthened the gap
+to 0.55 s, against 0.43 s with 6.
+
+**The minimum share of 15% blocked decodes.** With 40%, seven cases lost 6.1.
+
+**A first token is mostly the transit of other prompts' large chunks**, but those are needed: a limit of 80 tokens lost 4.4, and up to 18 with long prompts.
+
+## Decision
+
+`DelayCost` evaluates every combination of microbatch count, decode-route prefill and chunk size, and takes the least of
+
+    a * running * (gap + transit / 200) + waiting * backlog / rate
+
+A node's time for prompts is what the decode route leaves at that count. With one route this is the square-root rule of [scheduling.md](scheduling.md).
+
+| Change, cumulative | Cases | Work against 0.4.0 | First token p50, p99 against 0.4.0 |
+| --- | --- | --- | --- |
+| Count and overflow from the cost; chunks as before | 14 | +0.8 ± 1.0 | 0.98, 0.90 |
+| Chunks from the cost too | 15 | +0.6 ± 1.2 | 1.12, 1.07 |
+| Queues in the predicted gap (a 10-norm); no extra microbatches | 22 | +2.1 ± 0.8 | 1.14, 1.00 |
+| The short lane | 14 | +2.3 ± 1.0 | 0.57, 1.12 |
+| Minimum share 4% instead of 15% (5% was kept) | 14 | +2.8 ± 1.0 | 0.59, 1.20 |
+
+| Later change, by itself | Work | p50, p99 | Kept |
+| --- | --- | --- | --- |
+| Prompt caches of 32,768 entries instead of 16,384 | +0.9 ± 0.6; +8 with 24 desktops and long prompts | 0.92, 0.97 | Yes |
+| The old bound as a limit on the predicted rate | 0.0 | | No |
+| Overflow's rate weighted 0.7 instead of 0.3 | -1.0 ± 0.5 | 1.07, 0.94 | No |
+| Three times the backlog's weight | -1.0 ± 0.6 | 1.03, 0.87 | No |
+| A 5-norm | -0.1 | | No |
+| The backlog averaged over 20 s instead of 8 s | +0.1 ± 0.1 | 0.97, 1.06 | No |
+| Only one route, on the two shared pools with short prompts | -0.2 and -4.2 | 0.32 | Left to the planner |
+
+The rows with overflow's weight and the backlog's weight ran with slices of 80 ms against a base with 50 ms.
+
+## The short lane
+
+A prompt of up to 1.3 times the geometric mean is *short*: about 60% of the requests and a quarter of the tokens. Its chunks are
+`sqrt(0.2 * short tokens / long tokens)` times as large as the others, at least 32 tokens, and go first at every worker, between two slices.
+
+- An earlier prototype caused a false "microbatch was lost". `forwarded_microbatch_ids` holds the highest id that has passed a stage, so an overtaken
+  chunk looked as if it had passed. Progress and stalls are now tracked for each `Lane`.
+- Two bounds keep long prompts moving. Short ones get half of the tokens while a long one is first in the order, and none is issued while a long chunk
+  has been in flight for 15 s. With 12 s and chunks planned for 8 s of transit, the second bound was often reached, and doubled the median on day 1015.
+
+## The first token on the prompt route
+
+The last row took 0.3 to 1.3 s on the decode route. It now takes 0.1 to 0.2 s, which is the handover.
+
+The token is not sent when it is sampled. If the prompt route then failed, a started stream would wait for its whole prompt. It waits in `pending_token_id`,
+and its cache entry stays uncommitted, until every decode owner has that entry. A fence or an incomplete handover drops it, and the decode route samples the same token again.
+A handover completes only when a decode microbatch is due. Otherwise the wait for one would lengthen the first gap, by half of a gap with two microbatches.
+
+## The margin for a slowdown
+
+The limit on a stage's work was applied to the whole gap, and gave way to 1.5 times the decodes' gap. It now applies to the busiest node's time: 0.7 s, and up to
+0.88 s if the decodes need over 0.47 s. Prefill always gets a tenth of the decodes' time, so decodes of 0.8 to 0.88 s still leave no margin.
+At 0.78 s, one run of test_slowdown_limits.py paused for 3.03 s, because the other stages add their latency when the gap is longer than that work.
+
+## Agents
+
+In agents.toml the prompt route was 0% busy. Its owners had no replica, a turn's prefix would have taken over 5 s to pull, and so every turn took the decode route.
+The cache also had room for 122,000 entries with 105,000 in use, so conversations were evicted whole between two turns, and then took 80 to 136 s.
+
+| Simulated, one run each | Tokens/s | Median gap | First token p50, p99 |
+| --- | --- | --- | --- |
+| 0.4.0 with the restructured scheduler | 26.6 | 0.40 s | 6.2 s, 111 s |
+| Second copies on the prompt owners, 40% more room at full reuse, partial eviction, and the first form of the delay cost | 62.6 | 0.15 s | 2.8 s, 25 s |
+
+The four changes were not measured separately.
