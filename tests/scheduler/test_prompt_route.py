@@ -291,34 +291,45 @@ def test_small_backlog_of_long_prompts_does_not_overflow_onto_many_streams():
     assert not any(pipeline.get_positions(prompt, Route.DECODE) for prompt in prompts)
 
 
-class SlowPromptRoute(TwoRoutes):
-    """The prompt route starts chunks at `tokens_per_s`."""
-
-    def __init__(self, tokens_per_s):
-        super().__init__()
-        change_capacity(
-            self.scheduler, timing=PipelineTiming(LayerCost(0.002, 0.005, 0.0), 2, 6, 0, 0, 0)
-        )
-        change_capacity(self.scheduler, prompt_timing=self.scheduler.capacity.timing)
-        self.scheduler._prompt_policy.is_chunk_due = self.is_chunk_due
-        self._tokens_per_s = tokens_per_s
-
-    def is_chunk_due(self, now_s, in_flight_s, is_short):
-        token_count = sum(len(b.token_ids) for b in self.batches if b.route is Route.PROMPT)
-        return not in_flight_s and token_count < self._tokens_per_s * now_s
+@pytest.mark.parametrize(("pull_token_s", "is_moved"), [(0, True), (1, False)])
+def test_last_replay_moves_to_the_prompt_route_if_that_can_pull_its_entries(pull_token_s, is_moved):
+    pipeline = TwoRoutes()
+    timing = PipelineTiming(LayerCost(0.002, 0.0004, 0.0), 2, 6, 0, 0, 0)
+    change_capacity(pipeline.scheduler, prefix_pull_token_s=pull_token_s, prompt_timing=timing)
+    replays = [
+        pipeline.submit_request(str(length), prompt_length=length, is_resumed=True)
+        for length in (3000, 3100)
+    ]
+    pipeline.run_until(lambda: all(replay.output_token_ids for replay in replays))
+    decoded, chunked = (pipeline.get_positions(replays[0], route) for route in Route)
+    assert decoded[0] == 0 and bool(chunked) == is_moved
+    assert sorted(decoded + chunked)[:3000] == list(range(3000))
 
 
-@pytest.mark.parametrize(("tokens_per_s", "is_moved"), [(100, False), (10, True)])
-def test_last_replay_leaves_a_slow_prompt_route_and_precedes_new_prompts(tokens_per_s, is_moved):
-    """The decode route computes 100 tokens per second."""
-    pipeline = SlowPromptRoute(tokens_per_s)
-    pipeline.submit_request("short", prompt_length=500, is_resumed=True)  # takes the decode route
+@pytest.mark.parametrize(("slowdown", "expected_route"), [(1, Route.PROMPT), (10, Route.DECODE)])
+def test_last_replay_leaves_a_prompt_route_that_has_become_far_slower(slowdown, expected_route):
+    pipeline = TwoRoutes()
     replay = pipeline.submit_request("long", prompt_length=8000, is_resumed=True)
     pipeline.run_until(lambda: replay.needs_handover)
-    pipeline.run_until(lambda: not replay.needs_handover)
-    assert (len(pipeline.get_positions(replay, Route.PROMPT)) < 1000) == is_moved
-    prompt = pipeline.submit_request("new", prompt_length=4000)
+    cost = pipeline.scheduler.capacity.timing.cost
+    change_capacity(
+        pipeline.scheduler, prompt_timing=PipelineTiming(cost, 2 * slowdown, 6 * slowdown, 0, 0, 0)
+    )
     pipeline.run_until(lambda: replay.output_token_ids)
-    assert prompt.issued_length < 200
+    assert 7000 in pipeline.get_positions(replay, expected_route)
     positions = [p for route in Route for p in pipeline.get_positions(replay, route)]
     assert sorted(positions)[:8000] == list(range(8000))
+
+
+def test_replay_on_the_prompt_route_never_enters_the_layers_that_kept_their_cache():
+    pipeline = TwoRoutes()
+    scheduler, sequence = pipeline.scheduler, pipeline.submit_request("a", prompt_length=1000)
+    pipeline.run_until(lambda: sequence.output_token_ids)
+    scheduler.discard_request(pipeline.now_s, pipeline.stream.request_id)
+    scheduler.discard_microbatches()
+    lengths = [(3, {}), (LAYER_COUNT, {sequence.sequence_id: sequence.committed_length})]
+    scheduler.resume_sequences(pipeline.now_s, lengths, [(LAYER_COUNT, {})])
+    pipeline.batches.clear()
+    pipeline.run_until_idle()
+    rows = [row for batch in pipeline.batches if batch.route is Route.PROMPT for row in batch.rows]
+    assert {row.exit_layer for row in rows} == {3}

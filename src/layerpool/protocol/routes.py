@@ -12,7 +12,7 @@ MIN_PROMPT_SHARE = 0.05
 
 class Route(IntEnum):
     DECODE = 0  # samples every token, and computes the prompts that `PROMPT` does not
-    PROMPT = 1  # computes prompts and replays in large chunks, and samples their next token
+    PROMPT = 1  # computes prompts and replays in large chunks, and samples first tokens
 
 
 class Lane(IntEnum):

@@ -23,9 +23,9 @@ RUNNING_STREAM_COUNTS, RUNNING_STREAM_WEIGHTS = (30, 400), (0.3, 0.8)
 
 Few streams leave capacity to spare, so a first token matters more then.
 """
-PROMPT_BACKLOG_WEIGHT = 0.5  # a queue keeps the prompt route busy through the gaps between prompts
-TRANSIT_WEIGHT = 1 / 200  # relative to a token gap, since each request has one transit
-OVERFLOW_RATE_WEIGHT = 0.3  # an overflowed prompt cannot move back when the backlog has gone
+PROMPT_BACKLOG_WEIGHT = 0.3  # a queue keeps the prompt route busy through the gaps between prompts
+TRANSIT_WEIGHT = 1 / 300  # relative to a token gap, since each request has one transit
+OVERFLOW_RATE_WEIGHT = 0.3  # each rise and fall of the gap idles stages
 MIN_OVERFLOW_RATIO = 1.3  # to the prefill that only the decode route can compute
 BACKLOG_DECAY_S = 8.0
 CHUNK_TOKEN_COUNTS = np.geomspace(32, 512, 9)

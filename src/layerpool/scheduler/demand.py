@@ -14,6 +14,7 @@ class Demand:
     waiting_count: int = 0
     prefill_token_count: int = 0  # not committed yet
     prefill_attended_count: float = 0.0
+    replay_count: int = 0  # part of `waiting_count`
     replay_token_count: int = 0  # part of `prefill_token_count`
 
     @property
@@ -26,6 +27,7 @@ class Demand:
         self.prefill_token_count += length - start
         self.prefill_attended_count += (length**2 - start**2) / 2
         if sequence.is_replay:
+            self.replay_count += 1
             self.replay_token_count += length - start
 
     def add_demand(self, other: Demand) -> None:
@@ -34,6 +36,7 @@ class Demand:
         self.waiting_count += other.waiting_count
         self.prefill_token_count += other.prefill_token_count
         self.prefill_attended_count += other.prefill_attended_count
+        self.replay_count += other.replay_count
         self.replay_token_count += other.replay_token_count
 
     @staticmethod
@@ -58,6 +61,6 @@ class TierDemand:
 
     @property
     def max_decode_prefill_count(self) -> int:
-        """A single new prompt is no backlog, and stays on the prompt route."""
-        is_backlog = self.prompt.waiting_count > 1 or self.prompt.replay_token_count > 0
+        """The last replay, or a single new prompt, is no backlog, and takes the prompt route."""
+        is_backlog = (self.prompt.replay_count or self.prompt.waiting_count) > 1
         return self.decode.prefill_token_count + self.overflow_token_count * is_backlog

@@ -66,8 +66,6 @@ class MicrobatchIssuer:
         prompt_policy.prefix_pull_token_s = capacity.prefix_pull_token_s
         prompt_timing = capacity.prompt_timing if self.has_prompt_route else None
         prompt_policy.update_route(now_s, elapsed_s, prompt_timing, load.total, timing)
-        replays = [sequence for sequence in load.pending if sequence.is_replay]
-        prompt_policy.release_slow_replay(now_s, replays, timing, load.total)
         interactive, batch = self._divide_prefill(now_s, load)
         if not (interactive.decode.running_count or interactive.waiting_count):
             interactive, batch = batch, interactive

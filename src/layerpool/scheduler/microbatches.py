@@ -154,7 +154,18 @@ class MicrobatchBuilder:
             timing,
             policy.chunk_durations_s[batch.is_short],
             MAX_PREFILL_TOKEN_COUNT,
-            policy.accepts_sequence,
+            lambda s: self._accepts_on_prompt_route(s, batch),
+        )
+
+    def _accepts_on_prompt_route(self, sequence: Sequence, batch: IssuedMicrobatch) -> bool:
+        """A sequence leaves the decode route once its rows there are committed.
+
+        A replay shares no chunk with a prompt, whose way through the last layers it would await.
+        """
+        return (
+            (sequence.needs_handover or sequence.issued_length == sequence.committed_length)
+            and all(other.is_replay == sequence.is_replay for other in batch.sequences[:1])
+            and self._prompt_policy.accepts_sequence(sequence)
         )
 
     def _accepts_on_decode_route(self, sequence: Sequence, batch: IssuedMicrobatch) -> bool:
@@ -254,7 +265,7 @@ class MicrobatchBuilder:
             return self._select_in_lane(batch.is_short, candidates, first)
         shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
         if batch.budget.has_overflow and self._prompt_policy.accepts_sequence(first):
-            return shortest, False  # a long prompt would be slow here, and cannot move later
+            return shortest, False  # a long prompt would be slow here
         if (
             shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
             and self._overtaking_token_count > 0

@@ -8,7 +8,6 @@ from layerpool.planner.interface import PipelineTiming
 from layerpool.scheduler.budget import Budget
 from layerpool.scheduler.delays import CHUNK_TOKEN_COUNTS
 from layerpool.scheduler.demand import Demand
-from layerpool.scheduler.limits import REPLAY_GAP_LIMIT_S
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
 SHORT_PROMPT_RATIO = 1.3
@@ -17,7 +16,7 @@ PROMPT_LENGTH_WEIGHT = 0.05
 LONG_TRANSIT_WEIGHT = 0.2
 """Of the long prompts' transit, relative to that of the short ones, which sets their chunks."""
 TYPICAL_CHUNK_TOKENS = 200
-RATE_DECAY_S = 20.0
+ROUND_TRIP_DECAY_S = 20.0
 PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
 ROUND_TRIP_WEIGHT = 0.2
 PACING_LEAD_S = 0.12  # more than the leader's tick interval
@@ -31,11 +30,10 @@ SUSPENSION_S = 30.0
 SHORT_CONTINUATION_TOKENS, MAX_CONTINUATION_DELAY_S = 96, 2.0
 """Fewer tokens after a reused prefix take the decode route while the prompt route takes longer."""
 OVERTAKEN_QUEUE_RATIO = 4  # a short prompt waits for about 1 / this of the backlog
-MAX_PREFIX_PULL_S = 5.0
-"""New owners pull a reused prefix on demand. A longer one is continued on the decode route."""
-REPLAY_MEASUREMENT_S = 2 * RATE_DECAY_S
-"""A replay stays on the prompt route for this long, after which that route's rate is known."""
-MIN_REPLAY_SPEEDUP = 1.5  # for which a replay changes to the decode route
+MAX_PULL_S = 5.0
+"""Owners pull a sequence's earlier entries on demand. One with more takes the decode route."""
+MIN_MOVED_TOKENS = 200
+"""The decode route is faster for a shorter replay, or rest of a prompt that it has started."""
 
 
 def predict_bottleneck_s(
@@ -58,11 +56,8 @@ class PromptRoutePolicy:
         self._is_delayed = False
         self._window_s = 0.0
         self._busy_until_s = [-math.inf] * 2  # of the slowest stage, by `is_short`
-        self._issued_tokens_per_s = 0.0
         self._duration_ratio = 1.0  # measured over predicted; at most 1, as queues add to it
         self._suspension_end_s = -math.inf
-        self._replay_start_s = math.inf  # since which the route has had a replay
-        self._released_replay: Sequence | None = None  # it changes to the decode route
 
     def suspend_route(self, now_s: float) -> None:
         self._suspension_end_s, self.timing = now_s + SUSPENSION_S, None
@@ -75,8 +70,9 @@ class PromptRoutePolicy:
         demand: Demand,
         decode_timing: PipelineTiming,
     ) -> None:
-        self._issued_tokens_per_s *= math.exp(-elapsed_s / RATE_DECAY_S)
-        self._round_trip_s *= math.exp(-min(elapsed_s, 1) / RATE_DECAY_S)  # an idle route has none
+        self._round_trip_s *= math.exp(
+            -min(elapsed_s, 1) / ROUND_TRIP_DECAY_S
+        )  # an idle route has none
         self.timing = timing if now_s >= self._suspension_end_s else None
         if (timing := self.timing) is None:
             return
@@ -112,46 +108,20 @@ class PromptRoutePolicy:
         delay_s = self._round_trip_s + queue_s / OVERTAKEN_QUEUE_RATIO
         self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
 
-    def release_slow_replay(
-        self, now_s: float, replays: list[Sequence], decode_timing: PipelineTiming, running: Demand
-    ) -> None:
-        """Give one of `replays` to the decode route if that has none, and would be faster.
-
-        On shared nodes this route gets only the time that decodes and new prompts leave. It
-        starts no other sequence until the released one has resumed.
-        """
-        own = [sequence for sequence in replays if sequence.needs_handover]
-        self._replay_start_s = min(self._replay_start_s, now_s) if own else math.inf
-        if self._released_replay in replays:
-            return
-        self._released_replay = None
-        if len(own) < len(replays) or now_s - self._replay_start_s < REPLAY_MEASUREMENT_S:
-            return
-        sequence, cost = max(own, key=lambda s: s.unissued_count), decode_timing.cost
-        decode_s = cost.predict_duration_s(running.running_count, running.running_token_count)
-        free_s = REPLAY_GAP_LIMIT_S / decode_timing.bottleneck_factor - decode_s
-        token_s = cost.token_s + cost.context_s * sequence.issued_length
-        if free_s > MIN_REPLAY_SPEEDUP * self._issued_tokens_per_s * REPLAY_GAP_LIMIT_S * token_s:
-            self._released_replay = sequence
-
     def accepts_sequence(self, sequence: Sequence) -> bool:
         """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
         remaining_count = sequence.prompt_route_end - sequence.issued_length
-        min_count = MAX_DECODE_ROW_TOKENS
+        min_count, start = MAX_DECODE_ROW_TOKENS, sequence.issued_length
         if sequence.needs_handover:
-            min_count = 1
+            min_count, start = 1, 0
+        elif sequence.is_replay or start > sequence.prefix_length:
+            min_count = MIN_MOVED_TOKENS
         elif sequence.prefix and self._is_delayed:
             min_count = SHORT_CONTINUATION_TOKENS
-        start = sequence.prefix_length
-        if start and start * self.prefix_pull_token_s > MAX_PREFIX_PULL_S:
-            start = 0
-        may_start = sequence.issued_length == start and self._released_replay is None
         return (
             self.timing is not None
-            and sequence is not self._released_replay
-            and (sequence.needs_handover or may_start)
-            and remaining_count >= min_count
-            and (remaining_count <= self._max_token_count or sequence.is_replay)
+            and (not start or start * self.prefix_pull_token_s <= MAX_PULL_S)
+            and min_count <= remaining_count <= self._max_token_count
         )
 
     def is_short_prompt(self, sequence: Sequence) -> bool:
@@ -194,7 +164,6 @@ class PromptRoutePolicy:
         for index in range(1 + is_short):
             start_s = min(max(self._busy_until_s[index], now_s), now_s + self._window_s)
             self._busy_until_s[index] = start_s + PACING_RATIO * self._duration_ratio * stage_s
-        self._issued_tokens_per_s += token_count / RATE_DECAY_S
         return stage_s
 
     def record_round_trip(self, duration_s: float, token_count: int, attended_count: float) -> None:

@@ -129,13 +129,14 @@ class Sequence:
     def prompt_route_end(self) -> int:
         """The position from which the decode route computes.
 
-        The prompt route stays out of the layers in `trusted_lengths`.
+        The prompt route stays out of the layers in `trusted_lengths`, so it samples only for a
+        new request.
         """
         if self.is_interrupted or self.pending_token_id is not None:
             return self.committed_length
-        if lengths := self.trusted_lengths[1:]:
-            return min(self.length - 1, *(length for _, length in lengths))
-        return self.length
+        if not (self.has_started or self.retained_lengths):
+            return self.length
+        return min([self.length - 1, *(length for _, length in self.trusted_lengths[1:])])
 
     @property
     def handover_length(self) -> int:
