@@ -141,8 +141,8 @@ def randomize_routes(monkeypatch, pool):
     monkeypatch.setattr(SlowdownDetector, "requires_deferral", defer_randomly)
     monkeypatch.setattr(CapacityTracker, "update_capacity", update_both_timings)
     monkeypatch.setattr(prompt_route, "MAX_DECODE_ROW_TOKENS", 2)
-    for module in delays, prompt_route:
-        monkeypatch.setattr(module, "CHUNK_TOKEN_COUNTS", module.CHUNK_TOKEN_COUNTS / 4)
+    monkeypatch.setattr(prompt_route, "MIN_MOVED_TOKENS", 2)
+    monkeypatch.setattr(delays, "MAX_MIN_CHUNK_TOKENS", 8)
     randomize_prompt_holdings(monkeypatch, pool.seed)
 
 

@@ -94,7 +94,7 @@ def lagging_prompt_owners(monkeypatch):
 
     monkeypatch.setattr(CacheFollower, "_pull_segment", pull_late)
     monkeypatch.setattr(PromptRoutePolicy, "is_chunk_due", is_chunk_due)
-    monkeypatch.setattr(delays, "CHUNK_TOKEN_COUNTS", delays.CHUNK_TOKEN_COUNTS[:1])
+    monkeypatch.setattr(delays, "CHUNK_TOKEN_COUNTS", delays.CHUNK_TOKEN_COUNTS[:3])
     monkeypatch.setattr(scattering, "MOVED_ROUTES", [scattering.Route.PROMPT])
 
 

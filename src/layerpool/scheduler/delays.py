@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler.cycles import Cycles, DecodeModel, FloatArray, PromptModel, Work
 from layerpool.scheduler.demand import Demand
 
@@ -28,7 +29,9 @@ TRANSIT_WEIGHT = 1 / 300  # relative to a token gap, since each request has one 
 OVERFLOW_RATE_WEIGHT = 0.3  # each rise and fall of the gap idles stages
 MIN_OVERFLOW_RATIO = 1.3  # to the prefill that only the decode route can compute
 BACKLOG_DECAY_S = 8.0
-CHUNK_TOKEN_COUNTS = np.geomspace(32, 512, 9)
+CHUNK_TOKEN_COUNTS = np.geomspace(8, 512, 13)
+MIN_CHUNK_COST_RATIO, MAX_MIN_CHUNK_TOKENS = 2.0, 32
+"""The smallest chunk's token cost over its fixed cost, unless that takes more tokens."""
 MAX_TRANSIT_S = 6.0
 """Of one chunk through the prompt route. It delays the settling of cutovers."""
 
@@ -39,6 +42,11 @@ class Sizes(NamedTuple):
     has_overflow: bool = False
     chunk_token_count: float = 0.0
     prompt_timing: PipelineTiming | None = None
+
+
+def count_min_chunk_tokens(cost: LayerCost) -> float:
+    count = MIN_CHUNK_COST_RATIO * cost.batch_s / max(cost.token_s, 1e-12)
+    return float(max(min(count, MAX_MIN_CHUNK_TOKENS), CHUNK_TOKEN_COUNTS[0]))
 
 
 class BacklogAverage:
@@ -90,8 +98,9 @@ class DelayCost:
     ) -> Sizes:
         """Add the prompt route's part to `costs`, along a first axis for the chunk size."""
         bottleneck_factors, total_factors = model.predict_factors(cycles)
+        chunk_counts = np.unique(CHUNK_TOKEN_COUNTS.clip(count_min_chunk_tokens(model.timing.cost)))
         transit_s, token_s = model.predict_chunks(
-            CHUNK_TOKEN_COUNTS[:, None, None], bottleneck_factors, total_factors
+            chunk_counts[:, None, None], bottleneck_factors, total_factors
         )
         costs = costs + TRANSIT_WEIGHT * max(self.stream_weight, 1.0) * transit_s
         costs[1:][transit_s[1:] > MAX_TRANSIT_S] = np.inf
@@ -106,7 +115,7 @@ class DelayCost:
             int(row) + 1,
             float(prefill_counts[row, column]),
             bool(prefill_counts[row, column] > MIN_OVERFLOW_RATIO * own_count),
-            float(CHUNK_TOKEN_COUNTS[index]),
+            float(chunk_counts[index]),
             replace(
                 model.timing,
                 bottleneck_factor=float(bottleneck_factors[row, column]),

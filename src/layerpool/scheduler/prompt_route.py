@@ -6,7 +6,7 @@ import math
 
 from layerpool.planner.interface import PipelineTiming
 from layerpool.scheduler.budget import Budget
-from layerpool.scheduler.delays import CHUNK_TOKEN_COUNTS
+from layerpool.scheduler.delays import count_min_chunk_tokens
 from layerpool.scheduler.demand import Demand
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
@@ -99,7 +99,10 @@ class PromptRoutePolicy:
         short_ratio = min(math.sqrt(LONG_TRANSIT_WEIGHT * short_count / max(long_count, 1e-9)), 1.0)
         self.chunk_durations_s = [
             timing.cost.predict_duration_s(count, count * position)
-            for count in (chunk[0], max(chunk[0] * short_ratio, CHUNK_TOKEN_COUNTS[0]))
+            for count in (
+                chunk[0],
+                max(chunk[0] * short_ratio, count_min_chunk_tokens(timing.cost)),
+            )
         ]
         stage_s = predict_bottleneck_s(timing, *chunk)
         self._window_s = WINDOW_LATENCY_RATIO * timing.predict_cycle_s(1, *chunk)
