@@ -27,7 +27,7 @@ KNOWN_ANSWERS = {
 MODEL_DIGESTS = {
     None: "7360bc6624f75412a96afb20",  # as in 0.1.0
     "int8": "385673e7d4ce8b6e41a850e2",
-    "int4": "eb984357dbec4adc013081a5",  # format version 3
+    "int4": "96e7ed3bda59cef04e11d65e",  # format version 3
 }
 
 

@@ -30,7 +30,7 @@ FIRST_TOKEN_COUNT = 32  # further sequences, of one token
 FIRST_TOKEN_SHARE = 1 / 8  # of a channel's importance, relative to the later tokens
 COMMON_TOKEN_COUNT = 20_000
 RELATIVE_MAGNITUDE_RANGE = (1 / 16, 64)
-MIN_IMPORTANCE, MAX_IMPORTANCE = 0.25, 1e12  # relative to the median
+MIN_IMPORTANCE, MAX_IMPORTANCE = 1.0, 1e12  # relative to the median
 
 
 @dataclass(frozen=True)
@@ -75,10 +75,10 @@ class Calibrator:
         heads = mean_squares["attention_output"].reshape(
             config.key_head_count, -1, config.head_size
         )
-        value_factors = _compute_factors(_sum_rows(heads.swapaxes(0, 1)))
+        value_factors = self._compute_factors(_sum_rows(heads.swapaxes(0, 1)))
         output_factors = np.broadcast_to(value_factors[:, None], heads.shape).ravel()
-        attention_factors = _compute_factors(mean_squares["query_key_value"])
-        mlp_factors = _compute_factors(mean_squares["gate_up"])
+        attention_factors = self._compute_factors(mean_squares["query_key_value"])
+        mlp_factors = self._compute_factors(mean_squares["gate_up"])
 
         def rescale_inputs(
             name: str, factors: FloatArray, divisors: FloatArray | None = None
@@ -108,11 +108,21 @@ class Calibrator:
             )
             rescalings |= dict.fromkeys(names, rescale_inputs("gate_up", mlp_factors))
         else:
-            down_factors = _compute_factors(mean_squares["down"])
+            down_factors = self._compute_factors(mean_squares["down"])
             rescalings["mlp.gate_proj.weight"] = rescale_inputs("gate_up", mlp_factors)
             rescalings["mlp.up_proj.weight"] = rescale_inputs("gate_up", mlp_factors, down_factors)
             rescalings["mlp.down_proj.weight"] = rescale_inputs("down", down_factors)
         return {f"model.layers.{layer_index}.{key}": rescalings[key] for key in rescalings}
+
+    def _compute_factors(self, mean_squares: FloatArray) -> FloatArray:
+        median = np.sort(mean_squares, axis=None)[mean_squares.size // 2]
+        if not median > 0:
+            return np.ones_like(mean_squares)
+        factors: FloatArray = np.sqrt(
+            np.sqrt(mean_squares / median).clip(*RELATIVE_MAGNITUDE_RANGE)
+        )
+        # Q4_8's rounding already favours large channels, so half of the exponent is best.
+        return np.sqrt(factors) if self._config.weight_type == "Q4_8" else factors
 
     def _measure_inputs(
         self, sections: dict[Section, ByteArray]
@@ -144,14 +154,6 @@ def _sum_rows(rows: FloatArray) -> FloatArray:
     """Add in ascending order, which `numpy.sum` does not promise."""
     total: FloatArray = sum(rows[1:], start=rows[0])
     return total
-
-
-def _compute_factors(mean_squares: FloatArray) -> FloatArray:
-    median = np.sort(mean_squares, axis=None)[mean_squares.size // 2]
-    if not median > 0:
-        return np.ones_like(mean_squares)
-    factors: FloatArray = np.sqrt(np.sqrt(mean_squares / median).clip(*RELATIVE_MAGNITUDE_RANGE))
-    return factors
 
 
 def _compute_importances(mean_squares: FloatArray, first_mean_squares: FloatArray) -> FloatArray:

@@ -16,6 +16,7 @@ from layerpool.models.llama.weights import (
 )
 
 MAX_WEIGHT_MAGNITUDE = 65504.0  # a larger one could overflow a float16 scale
+MAX_UNIT_MULTIPLE = 124  # of a Q4_8 group's largest weight; below 127, so that more bases fit
 
 
 def quantize_to_q8_0(weights: FloatArray) -> ByteArray:
@@ -32,7 +33,9 @@ def quantize_to_q4_8(weights: FloatArray, importances: FloatArray, kernels: Kern
         np.abs(weights), np.arange(0, weights.shape[1], group_size), axis=1
     )
     # Rounding up keeps each weight within a byte, also where a unit is subnormal.
-    units = np.nextafter((maxima / np.float32(128)).astype(np.float16), np.float16(np.inf))
+    units = np.nextafter(
+        (maxima / np.float32(MAX_UNIT_MULTIPLE)).astype(np.float16), np.float16(np.inf)
+    )
     block_units = units.astype(np.float32).repeat(Q4_8_GROUP_BLOCK_COUNT, axis=1)
     blocks = blocks / block_units[:, : blocks.shape[1], None]
     fitted = kernels.fit_steps(blocks.reshape(weights.shape), importances)
