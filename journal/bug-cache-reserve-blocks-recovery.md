@@ -1,6 +1,6 @@
-# The cache reserve keeps layers on a throttled node
+# The cache reserve keeps layers on a throttled node (fixed in part)
 
-**Open. Found by** an independent tester (a model) of the planner, with `sweep --seed 7100 --pool-count 10 --max-node-count 7 --memory-ratio 1.5`.
+**Found by** an independent tester (a model) of the planner, with `sweep --seed 7100 --pool-count 10 --max-node-count 7 --memory-ratio 1.5`.
 
 **Symptom.** After a slowdown of desk-01, pool 7106 stayed at 75% of the new ceiling. The throttled node kept four decode layers.
 
@@ -10,9 +10,13 @@ layer with 118,000 entries. But the reserve was 124,000, so each of those moves 
 
 **Evidence.** With the reserve limited to 117,900 by hand from 30 s after the slowdown, the same simulated run recovered 87 s after the slowdown, and preempted no stream.
 
-**No fix was tried.** A smaller hysteresis would not suffice: in this pool, 4% above the desired cache of 112,000 to 119,000 entries mostly exceeds the capacity too. The reserve also sizes all holdings,
-so a plan below it would need a second size in the scorer, the holdings and the cutover. It would also make layers return at more peaks (bug-cache-peaks-move-layers-back.md).
+**Fix.** A slowdown or its end resets the reserve's hysteresis, so a peak older than 60 s no longer counts.
+
+While a node with a throttle or a full port decodes, a receiver needs room only for the desired cache and its growth (`Snapshot.move_capacity`). The rest of the reserve has a price.
+In pool 4 of `test_throughput_returns_if_the_other_nodes_have_full_memory`, a receiver had room for 62,792 entries and the reserve was 62,863. The recovery fell from over 120 s to 68 s.
+
+**Open.** Pool 7106 was not run again. Its desired cache of 112,000 to 119,000 entries sometimes exceeds the capacity itself.
 
 **A wrong guess.** A healthy node was 100% busy, and was taken for the bottleneck. It computed the prompts of a layer that the throttled node decoded.
 
-**Test.** `test_reserve_of_an_earlier_cache_peak_does_not_block_the_recovery_from_a_slowdown`, an expected failure. Its reserve is 11% above the cache, and its predicted throughput is 71% of the control's.
+**Test.** `test_reserve_of_an_earlier_cache_peak_does_not_block_the_recovery_from_a_slowdown`. Before the fix, its reserve was 11% above the cache, and its predicted throughput 71% of the control's.

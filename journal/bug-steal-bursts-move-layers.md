@@ -1,6 +1,6 @@
-# Long bursts of steal time move layers back and forth
+# Long bursts of steal time moved layers back and forth (fixed)
 
-**Open. Found by** an independent review (a model), on machines with 17 to 27% steal time: pools stayed at 64 to 66% of the ceiling, and one moved 147 layers in four minutes.
+**Found by** an independent review (a model), on machines with 17 to 27% steal time: pools stayed at 64 to 66% of the ceiling, and one moved 147 layers in four minutes.
 
 **Measurement.** The simulated pool of test_throughput.py, with 25% steal time on every node, in stalls of an exponential duration. The figures are shares of the ceiling from 30 to 150 s after a slowdown
 of node a or b, in one run each. The corrected ceiling has the speeds that the steal time leaves.
@@ -19,6 +19,11 @@ The stalls alone paused streams for 3.4 s.
 **Cause,** from the log and the code. The estimator takes 0.55 s of lost time within a few jobs for a severe slowdown, whatever a probe shows, so that layers leave a throttled node within seconds. A few long stalls look the same:
 each of the four nodes was reported as slow, at 9 to 39% of its speed. Each report and each recovery moves layers, and the hold-down time of a flapping node keeps its wrong estimate for longer.
 
-**No fix was tried.** A higher threshold would delay the reaction to a real slowdown, and lengthen its pause.
+**Fix.** The estimator records each node's longest stall that ended by itself in the last 120 s. The threshold is three times that of the typical node, if that is above 0.55 s. A single slow probe then marks
+no node either. The test's pool made 1 cutover in 180 s instead of 23, and generated 10% more tokens (simulated, one run each). A pool without such stalls reacts as fast as before.
 
-**Test.** `test_bursts_of_steal_time_do_not_move_layers_back_and_forth`, an expected failure.
+**Rejected without a run:** a threshold that follows the speed noise. The stalls showed as a noise of 0.2, too near the 0.12 of an ordinary noisy pool.
+
+**Cost.** Where stalls of 0.5 s are common, a real slowdown is detected about 1.5 s later (calculated). The first stall after the start can still mark a node.
+
+**Test.** `test_bursts_of_steal_time_do_not_move_layers_back_and_forth`.

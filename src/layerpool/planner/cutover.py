@@ -15,8 +15,8 @@ from layerpool.planner.waits import awaits_copies, find_copy_sources
 ENROLLMENT_INTERVAL_S = 5.0  # after a revision of the first plan, its standbys wait this long
 
 
-def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
-    """Return the target if it is ready, `step` if it gains `step_gain`, or an empty plan."""
+def select_cutover(target: Target, step: Routes) -> Routes:
+    """Return the target if it is ready, `step` if it gains enough, or an empty plan."""
     snapshot, running, plan = target.snapshot, target.snapshot.view.routes, target.plan
     is_vacating = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
 
@@ -33,13 +33,21 @@ def select_cutover(target: Target, step: Routes, step_gain: float) -> Routes:
     running_score = scorer.score_routes(running)
     # A cutover that has not settled still holds the memory of the layers that it moved.
     min_gain = snapshot.model.parameters.overlap_gain if snapshot.view.pinned_holdings else 0.0
-    if not target.is_running:
-        step_gain = min(step_gain, snapshot.model.parameters.step_gain)
+    step_gain = _get_step_gain(target, step)
     for routes, margin in ((target.routes, min_gain), (step, max(min_gain, step_gain))):
         is_candidate = routes != running and can_cut_over(routes)
         if is_candidate and scorer.score_routes(routes) > running_score + margin:
             return routes
     return Routes()
+
+
+def _get_step_gain(target: Target, step: Routes) -> float:
+    """A step towards the target needs less, since the noise of the estimates did not select it."""
+    snapshot = target.snapshot
+    plan = snapshot.model.encode_routes(step)
+    is_moved = plan != snapshot.plan
+    ratio = (is_moved & (plan == target.plan)).sum() / max(is_moved.sum(), 1)
+    return float(np.interp(ratio, (0, 1), (target.min_gain, snapshot.model.parameters.step_gain)))
 
 
 def select_failover(target: Target, is_searching: bool) -> Routes:
@@ -76,12 +84,14 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         ),
     ]
     if target.mode is not Mode.RECOVERING:
-        is_urgent = target.is_urgent()
+        is_urgent = target.is_urgent() or target.predict_gain() > parameters.urgent_copy_gain
         claim = claim_plan(snapshot, target_plan, is_urgent, is_required=False)
         claim = replace(claim, ranks=rank_moves(snapshot, target_plan))
         if target.is_move_overdue():
             min_capacity = max(snapshot.min_capacity, model.manifest.min_context_tokens)
             claim = replace(claim, min_capacity=min_capacity)
+        elif snapshot.move_capacity < snapshot.token_count:
+            claim = replace(claim, min_capacity=snapshot.move_capacity)
         claims.append(running)
     else:
         claim, recovery_claims = _claim_recovery(target, running)

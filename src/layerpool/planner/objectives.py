@@ -58,17 +58,18 @@ def create_target_scorer(target: Target) -> PlanScorer:
         )
         # An overdue drain may need a chain of moves, each into the memory that the last freed.
         chain_price = OVERDUE_MEMORY_PRICE if target.is_move_overdue() else VIOLATION_PRICE
+        spare_bytes = snapshot.cache_bytes * (1 - snapshot.move_capacity / snapshot.token_count)
+        get_bytes = snapshot.get_replica_bytes
         reservations = [
-            Reservation(snapshot.get_replica_bytes(has_weights, has_cache), price)
-            for has_weights, has_cache, price in (
-                (is_decode, is_decode, chain_price),
-                (is_decode, has_copy, relocation_price),
-                (is_decode | is_prompt, has_copy, parameters.relocation_price),
-            )
+            Reservation(
+                get_bytes(is_decode, is_decode), chain_price, spare_bytes * is_decode.sum(axis=1)
+            ),
+            Reservation(get_bytes(is_decode, has_copy), relocation_price),
+            Reservation(get_bytes(is_decode | is_prompt, has_copy), parameters.relocation_price),
         ]
     if snapshot.model.is_replay or target.mode is Mode.VACATING or snapshot.lost_end_layer:
         horizon_s = parameters.transition_horizon_s
-    elif snapshot.has_throttled_owner:
+    elif snapshot.has_impaired_owner:
         horizon_s = parameters.slowdown_horizon_s
     if not view.stages or not (view.demand.running_count or view.needs_recovery):
         horizon_s = IDLE_HORIZON_S
@@ -76,7 +77,7 @@ def create_target_scorer(target: Target) -> PlanScorer:
     if target.mode is Mode.VACATING:  # in a small pool, one layer can be worth more than that
         leaving_price = max(leaving_price, 1 / snapshot.is_usable.sum())
     leaving_prices = _get_leaving_prices(target, leaving_price)
-    return PlanScorer(snapshot, horizon_s, reservations, leaving_prices)
+    return PlanScorer(snapshot, horizon_s, reservations, leaving_prices, target.min_gain)
 
 
 def _get_leaving_prices(target: Target, initial_price: float | FloatArray) -> FloatArray:

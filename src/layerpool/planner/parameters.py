@@ -26,32 +26,34 @@ class PlannerParameters:
     uplink_price: float = 0.05  # of an uplink's squared load, since copies and failovers need it
 
     # The cost of reaching a plan.
-    horizon_s: float = 600.0  # for which a plan is expected to stay the best
-    slowdown_horizon_s: float = 40.0  # the same while a throttled node decodes
+    horizon_s: float = 50.0  # the time of transfers that halves a plan's gain
+    slowdown_horizon_s: float = 20.0  # the same while a node with a throttle or full port decodes
     transition_horizon_s: float = 100.0  # the same while a node is vacated, or during a replay
     recovery_horizon_s: float = 3.0  # the same while all streams wait
     copy_price_per_s: float = 1e-4  # of one second of one node's link
+    delay_price: float = 0.002  # of the logarithm of that time, whatever the gain
     move_price: float = 1e-4  # of a new owner for one layer
     impaired_move_price: float = 0.01  # the same for a decode owner with a throttle or a full port
     started_move_credit: float = 0.003  # for a transfer in progress, which a target thus keeps
     lag_price_per_s: float = 0.1  # of a transfer that all streams wait for
-    exposure_price: float = 0.015  # of a layer whose second copy has no memory
-    max_exposure_count: float = 8.0  # of such layers; more are taken as a lack of memory
+    exposure_price: float = 0.04  # of a layer whose second copy has no memory
+    max_exposure_count: float = 3.0  # of such layers; more are taken as a lack of memory
     failover_layer_count: float = 3.0  # whose weights each node should have free memory for
     relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
     copy_relocation_price: float = 0.01  # the same if second copies use that memory
     shift_price: float = 0.002  # of a layer that fits only once its node's other layers have moved
     leaving_price: float = 0.05  # of a layer on a leaving node
-    slow_port_price: float = 0.02  # of one behind a full port, where its copies soon fall behind
+    slow_port_price: float = 0.06  # of one behind a full port, where its copies soon fall behind
     shortage_price: float = 2.0  # of the cache's share that memory has no room for
 
     # Cutovers.
     min_gain: float = 0.008  # below which the plan stays
-    step_gain: float = 0.003  # the same for a step while a target is pending
+    step_gain: float = 0.003  # the same for a step towards the target
     noise_gain_ratio: float = 0.9  # added to `min_gain` per unit of speed noise, once settled
     settling_s: float = 150.0  # after a change of nodes or load, noise does not raise `min_gain`
     overlap_gain: float = 0.04  # above which a cutover does not wait for the last one to settle
-    urgent_gain: float = 0.06  # above which copies take most of each link
+    urgent_copy_gain: float = 0.025  # above which a target's transfers go before other copies
+    urgent_gain: float = 0.08  # above which a stalled target takes the memory of second copies
     critical_gain: float = 0.4  # above which a target goes before second copies
     pause_timeout_s: float = 8.0  # a paused node waits this long for a balanced plan
     drain_timeout_s: float = 70.0  # the same for a drained one

@@ -356,7 +356,7 @@ class PipelinePlanner:
         if snapshot.lost_end_layer:
             snapshot = replace(snapshot, model=self._create_model(layer_s, snapshot.lost_end_layer))
         has_event, self._snapshot = bool(event) or not self._snapshot, snapshot
-        self._replanner.min_gain = self._get_min_gain(now_s, view)
+        self._target.min_gain = self._get_min_gain(now_s, view)
         has_changed = self._target.record_snapshot(now_s, snapshot, has_event)
         self._replanner.schedule_search(has_changed, self._event_at_s)
 
@@ -391,7 +391,7 @@ class PipelinePlanner:
         if target.mode is Mode.RECOVERING:
             cutover = select_failover(target, replanner.is_searching)
         else:
-            cutover = select_cutover(target, step, replanner.min_gain)
+            cutover = select_cutover(target, step)
         holdings = select_holdings(target, cutover, replanner.is_searching)
         if not cutover.decode:
             return Decision(True, holdings, loses_cache=bool(snapshot.lost_end_layer))

@@ -52,7 +52,6 @@ def run_step_without_limit(run_step: Callable[[], None]) -> bool:
 class Replanner:
     def __init__(self, target: Target, parameters: PlannerParameters) -> None:
         self.step = Routes()  # the best plan without transfers that the last search found
-        self.min_gain = 0.0  # by which a new target must be better
         self._target = target
         self._parameters = parameters
         self._generator = np.random.default_rng(0)
@@ -111,7 +110,7 @@ class Replanner:
         target = self._target
         self._search_count += 1
         if target.mode in (Mode.BALANCING, Mode.VACATING) and target.is_outdated:
-            if target.snapshot.is_impaired[target.snapshot.plan[0]].any():
+            if target.snapshot.has_impaired_owner:
                 yield from self._search_step(QUICK_STEP_FACTOR)
             yield from self._search_step(FIRST_STEP_FACTOR)
         target.is_outdated &= target.mode is Mode.RECOVERING
@@ -162,7 +161,7 @@ class Replanner:
         """An incumbent stays unless it is clearly worse, so that its transfers are not wasted."""
         target, scorer = self._target, create_target_scorer(self._target)
         running, incumbent = target.snapshot.view.routes, target.routes
-        min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else self.min_gain
+        min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else target.min_gain
         running_score, incumbent_score = map(scorer.score_routes, (running, incumbent))
         kept = (incumbent_score + min_gain, incumbent)
         if incumbent == running or incumbent_score < running_score:

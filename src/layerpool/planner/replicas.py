@@ -8,12 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from layerpool.planner.cost_model import BoolArray, FloatArray
+from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.interface import Routes
 from layerpool.planner.memory import can_serve
 from layerpool.planner.snapshot import Snapshot
 
-UNSUITABLE_COST = 20.0  # of a standby in its owner's failure domain, or without room to take over
+UNSUITABLE_COST = 200.0
+"""Of a standby in its owner's failure domain, or without room to take over: 127 s of disk reads."""
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 REMOTE_COPY_COST = 5.0  # of a standby on another switch than its owner
 PROMPT_LOAD_RATIO = 0.5  # of a standby's prompt work, which other nodes cannot take at once
@@ -21,6 +22,7 @@ QUEUE_COST_RATIO = 0.4  # of the cost of a copy, for the same time in a queue of
 REUSE_GAIN = 4.5
 """Of a copy on the prompt owner, if all prompt tokens are reused: it then pulls no prefix."""
 THROTTLED_OWNER_LINK_SHARE = 0.15  # up to which a throttled owner gets new second copies
+MAX_FAILOVER_READ_S = 11.0  # on one standby, for which all streams would wait
 MIN_DISPLACEMENT_DISTANCE = 8  # in layers; a smaller gain in a replay is not worth a transfer
 LAYERS_PER_STEP = 16
 
@@ -56,10 +58,7 @@ def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArr
 def place_replicas(
     snapshot: Snapshot, target: Routes, previous: Standbys
 ) -> Generator[None, None, Standbys]:
-    """Give every layer a second copy where memory has room, before any layer gets a third.
-
-    A replay recomputes all layers up to the last lost one, so the last layers go first.
-    """
+    """Give every layer a second copy where memory has room, before any layer gets a third."""
     if snapshot.standby_mode == "off":
         return []
     placer = _Placer(snapshot, target, previous)
@@ -67,7 +66,7 @@ def place_replicas(
     standbys: Standbys = [{} for _ in range(copy_count - 1)]
     for rank, nodes in enumerate(standbys):
         placer.start_rank(rank)
-        for layer in reversed(range(snapshot.plan.shape[1])):
+        for layer in placer.layers[::-1].tolist():
             if (node := placer.place_copy(layer, rank)) is not None:
                 nodes[layer] = snapshot.model.nodes[node]
             if layer % LAYERS_PER_STEP == 0:
@@ -167,6 +166,16 @@ class _Placer:
         self._group_sizes = np.zeros((len(model.nodes),) * 2)  # by `[owner, standby]`
         self._read_s = np.zeros_like(self._group_sizes)
         self._read_counts = np.zeros_like(self._group_sizes)
+        self.layers = self._order_layers()
+
+    def _order_layers(self) -> IntArray:
+        """Return the layers by rising priority. A replay recomputes all up to the last lost one.
+
+        The layers of a node with most of the free memory rank highest, since they cannot use it.
+        """
+        free_bytes = np.maximum(self._free_bytes, 0) * self._is_standby_node
+        is_largest: BoolArray = free_bytes > free_bytes.sum() / 2
+        return np.argsort(is_largest[self._owners], kind="stable")
 
     def start_rank(self, rank: int) -> None:
         self._read_s[:] = 0.0
@@ -180,8 +189,8 @@ class _Placer:
         owner, prompt_owner = self._owners[layer], self._prompt_owners[layer]
         self._reserved_bytes[:, layer] = 0.0
         room = self._find_room(layer, rank, self._reserved_bytes)
-        if not (rank or room.is_allowed.any()):
-            room = self._displace_early_copies(layer, room.free_bytes)
+        if not rank:
+            room = self._extend_room(layer, room)
         is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares = room
         if not is_allowed.any():
             return None
@@ -194,7 +203,7 @@ class _Placer:
         costs[prompt_owner] -= REUSE_GAIN * snapshot.view.demand.reused_ratio**2
         costs += NEW_COPY_COST * is_new * (rank > 0 or not self._is_settled)
         # Pushes use a throttled node's CPU quota, but its old copies let it take its layers back.
-        costs += NEW_COPY_COST * model.is_degraded * np.where(is_new, 2.2, 2 - 3 * rank)
+        costs += NEW_COPY_COST * model.is_degraded * np.where(is_new, 2.2, 1.6 - 2.6 * rank)
         # Memory that is nearly full cannot take the weights in a failover, nor a moved layer.
         size = self._copy_bytes[:, layer]
         costs += size / (np.maximum(free_bytes, 0) + size + snapshot.weight_bytes[layer]) / 2
@@ -254,18 +263,40 @@ class _Placer:
             is_allowed = self._exclude_throttled_decode_owners(layer, is_allowed)
         return _Room(is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares)
 
-    def _displace_early_copies(self, layer: int, free_bytes: FloatArray) -> _Room:
-        """Give `layer` the room of the copies whose loss would cause the shortest replay."""
-        layers = np.arange(self._reserved_bytes.shape[1])
-        is_enough = self._reserved_bytes.cumsum(axis=1) >= np.maximum(-free_bytes, 1)[:, None]
-        last_layers = (~is_enough).sum(axis=1)  # of the copies that each node would have to drop
-        reserved_bytes = self._reserved_bytes * (layers > last_layers[:, None])
-        room = self._find_room(layer, 0, reserved_bytes)
-        is_allowed = room.is_allowed & (last_layers <= layer - MIN_DISPLACEMENT_DISTANCE)
-        node = np.where(is_allowed, last_layers, layer).argmin()
-        if is_allowed[node]:
-            self._reserved_bytes[node] = reserved_bytes[node]
-        return room._replace(is_allowed=is_allowed & (np.arange(len(is_allowed)) == node))
+    def _extend_room(self, layer: int, room: _Room) -> _Room:
+        """Displace early copies if no node has room, or none could read the weights in time."""
+        is_timely = self._predict_read_s(layer) <= MAX_FAILOVER_READ_S
+        if not (room.is_allowed.any() and self._is_settled):
+            is_timely[:] = True
+        if (room.is_allowed & is_timely).any():
+            return room
+        priorities, nodes = self.layers.argsort(), np.arange(len(is_timely))
+        freed_bytes = self._reserved_bytes[:, self.layers].cumsum(axis=1)
+        # By node: the highest priority among the copies that it would have to drop.
+        costs = (freed_bytes < np.maximum(-room.free_bytes, 1)[:, None]).sum(axis=1)
+        reserved_bytes = self._reserved_bytes * (priorities > costs[:, None])
+        extended = self._find_room(layer, 0, reserved_bytes)
+        is_candidate = extended.is_allowed & (
+            costs <= priorities[layer] - MIN_DISPLACEMENT_DISTANCE
+        )
+        is_allowed = is_candidate & is_timely & self._can_take_over(layer)
+        if not (is_allowed.any() or room.is_allowed.any()):
+            is_allowed = is_candidate
+        if not is_allowed.any():
+            return room
+        node = np.where(is_allowed, costs, len(priorities)).argmin()
+        self._reserved_bytes[node] = reserved_bytes[node]
+        return extended._replace(is_allowed=nodes == node)
+
+    def _predict_read_s(self, layer: int) -> FloatArray:
+        """Return each node's disk reads after the loss of the owner, if it were the standby."""
+        read_s = self._read_s[self._owners[layer]] + self._snapshot.read_s[:, layer]
+        times_s: FloatArray = self._unloaded_ratio * read_s * ~self._has_weights[:, layer]
+        return times_s
+
+    def _can_take_over(self, layer: int) -> BoolArray:
+        has_room: BoolArray = self._group_sizes[self._owners[layer]] < self._takeover_counts
+        return has_room & ~self._snapshot.is_port_too_slow
 
     def _predict_uplink_shares(self, owner: int) -> FloatArray:
         """Return by node the load of the busier uplink, with one more copy pushed to it."""
@@ -303,9 +334,7 @@ class _Placer:
             else:
                 is_adjacent[self._owners[other]] = True
         costs += parameters.standby_hop_cost * ~is_adjacent
-        read_s = (self._read_s[owner] + snapshot.read_s[:, layer]) * ~self._has_weights[:, layer]
-        read_ratios = self._unloaded_ratio * read_s / parameters.standby_read_s
-        costs += read_ratios**2
-        is_unsuitable = (snapshot.domains == snapshot.domains[owner]) | snapshot.is_port_too_slow
-        costs += UNSUITABLE_COST * (is_unsuitable | (counts >= self._takeover_counts))
+        costs += (self._predict_read_s(layer) / parameters.standby_read_s) ** 2
+        is_same_domain = snapshot.domains == snapshot.domains[owner]
+        costs += UNSUITABLE_COST * (is_same_domain | ~self._can_take_over(layer))
         return costs

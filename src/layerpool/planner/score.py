@@ -17,7 +17,8 @@ LEAVING_RECEIVER_PRICE = 100 * VIOLATION_PRICE  # above the memory violations th
 MAX_LEAVING_DELAY_PRICE = 0.2
 IDLE_COPY_PRICE_RATIO = 0.25
 WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
-EXCESS_EXPOSURE_RATIO = 0.13  # of that price, beyond `max_exposure_count`
+EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`
+SMOOTH_EXPOSURE_RATIO = 0.3  # of that price, since the rounding of free memory would stop a search
 REPLAY_PRICE = 30.0  # of a layer whose cache a recovery loses, although a copy exists
 
 
@@ -26,12 +27,14 @@ class Reservation(NamedTuple):
 
     sizes: FloatArray  # by `[node, layer]`
     price: float  # of each layer's worth of memory by which a node is overcommitted
+    spare_bytes: FloatArray | float = 0.0  # by node: the part of `sizes` that a plan may use
 
 
 class PlanScorer:
     """Tables are indexed `[route, node, layer]`.
 
-    A `horizon_s` of 0 admits only plans that need no transfer.
+    A `horizon_s` of 0 admits only plans that need no transfer. A delay discounts only the part
+    of a plan's gain that exceeds `min_gain`, so a distant plan is still better than none.
     """
 
     def __init__(
@@ -40,6 +43,7 @@ class PlanScorer:
         horizon_s: float,
         reservations: list[Reservation],
         leaving_prices: FloatArray,
+        min_gain: float = 0.0,
     ) -> None:
         self.snapshot, self._horizon_s = snapshot, horizon_s
         view, model = snapshot.view, snapshot.model
@@ -116,17 +120,23 @@ class PlanScorer:
             self._vacating_sizes = self._compute_min_sizes(snapshot.vacating_capacity)
         self._layer_bytes = self._sizes[0].mean()
         self._reservations = [
-            (np.maximum(self._sizes - sizes, 0), snapshot.memory_bytes - sizes.sum(axis=1), price)
-            for sizes, price in reservations
+            (
+                np.maximum(self._sizes - sizes, 0),
+                snapshot.memory_bytes - sizes.sum(axis=1) + spare_bytes,
+                price,
+            )
+            for sizes, price, spare_bytes in reservations
         ]
         # A delay forfeits a part of the plan's gain. It costs more while layers wait to leave a
         # node, and most while all streams wait.
         self._delay_price = 2.0 if view.stages and not snapshot.lost_end_layer else 1.0
-        self._running_score = math.inf
+        self._running_score = self._kept_score = math.inf
         if snapshot.prediction:
             leaving_price = leaving_prices @ is_running[0].sum(axis=1) / 2
-            self._delay_price = parameters.min_gain + min(leaving_price, MAX_LEAVING_DELAY_PRICE)
+            self._delay_price = parameters.delay_price + min(leaving_price, MAX_LEAVING_DELAY_PRICE)
             self._running_score = -math.log(snapshot.prediction.cycle_s)
+            if horizon_s:
+                self._kept_score = self.score_routes(view.routes) + min_gain
 
     def _compute_min_sizes(self, token_count: int) -> FloatArray:
         snapshot, manifest = self.snapshot, self.snapshot.model.manifest
@@ -182,8 +192,6 @@ class PlanScorer:
                 download_s = sum_table(np.array([self._download_s] * 2))
                 ready_s = np.concatenate([ready_s, self._predict_uplink_copy_s(plans, download_s)])
             ready_s = ((ready_s**2) ** 4).sum(axis=0) ** (1 / 8)  # a smooth maximum
-            gains = np.maximum(scores[0] - self._running_score, 0.0)
-            prices += gains * ready_s / (ready_s + self._horizon_s)
             prices += self._delay_price * np.log1p(ready_s / self._horizon_s)
 
         # Memory: for the cache, then for a second copy of it, then for the reservations.
@@ -208,7 +216,9 @@ class PlanScorer:
         if model.topology.has_uplinks:
             remote_counts = self._count_excess_remote_copies(free_bytes, decode_counts, prediction)
             missing_counts = np.maximum(missing_counts, remote_counts)
-        prices += self._price_exposure(missing_counts)
+        exposure_prices = self._price_exposure(missing_counts)
+        prices += exposure_prices
+        scores[1] += (1 - SMOOTH_EXPOSURE_RATIO) * exposure_prices
         # A standby also needs room on its link, and for the weights when it takes over.
         link_s = parameters.replication_link_share * prediction.cycle_s - prediction.link_s[1]
         spare_bytes = np.minimum(
@@ -233,6 +243,10 @@ class PlanScorer:
                 kept_counts = (plans[:, 0] == snapshot.plan[0]).sum(axis=1)
                 missing_counts = self._count_missing_copies(left_bytes, decode_counts, kept_counts)
                 prices += self._price_exposure(missing_counts) / 10
+        if self._horizon_s:
+            # Another target follows this one, so the best has the most gain for its time.
+            gains = scores[0] - np.maximum(self._running_score, prices + self._kept_score)
+            prices += np.maximum(gains, 0.0) * ready_s / (ready_s + self._horizon_s)
         totals: FloatArray = scores - prices
         return totals
 
@@ -256,7 +270,9 @@ class PlanScorer:
     ) -> FloatArray:
         """Count those of `copy_counts` second copies for which `free_bytes` have no room."""
         slot_counts = self._count_slots(free_bytes, self.snapshot.plan.shape[1] - decode_counts)
-        missing_counts: FloatArray = np.maximum(copy_counts - slot_counts.sum(axis=0), 0)
+        # A node's own layers cannot use its slots.
+        needed_counts = np.maximum(copy_counts, (decode_counts + slot_counts).max(axis=0))
+        missing_counts: FloatArray = np.maximum(needed_counts - slot_counts.sum(axis=0), 0)
         return missing_counts
 
     def _count_excess_remote_copies(

@@ -82,6 +82,10 @@ class Snapshot:
         return self.model.is_degraded | self.is_port_too_slow
 
     @cached_property
+    def has_impaired_owner(self) -> bool:
+        return not self.view.needs_recovery and bool(self.is_impaired[self.plan[0]].any())
+
+    @cached_property
     def is_leaving(self) -> BoolArray:
         return np.array([node.is_leaving for node in self.nodes])
 
@@ -189,6 +193,17 @@ class Snapshot:
         if view.needs_recovery or view.demand.max_waiting_token_count:
             return self.min_capacity
         return max(self.min_capacity, min(view.demand.imminent_token_count, self.token_count))
+
+    @cached_property
+    def move_capacity(self) -> int:
+        """The entries per layer that the receiver of a move must keep room for.
+
+        A move off an impaired node gains more than the reserve for an earlier peak is worth.
+        """
+        if not self.has_impaired_owner:
+            return self.token_count
+        count = max(self.required_capacity, self.view.demand.desired_token_count)
+        return min(max(count, self.model.manifest.min_context_tokens), self.token_count)
 
     @cached_property
     def is_plan_undersized(self) -> bool:

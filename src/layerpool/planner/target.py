@@ -31,6 +31,7 @@ class Target:
         self.standbys: Standbys = []
         self.mode = Mode.RECOVERING
         self.is_outdated = False  # `routes` is older than the last event
+        self.min_gain = 0.0  # by which another target must be better
         self.may_evict = False  # it takes memory from second copies
         self.is_exchanging = False  # the pipeline has stopped to resolve a deadlock
         self.now_s = 0.0
@@ -202,7 +203,7 @@ class Target:
         """Decode layers may leave a throttled node in several small steps, each of them urgent."""
         if self.mode is Mode.VACATING:
             return True
-        if self.snapshot.is_impaired[self.snapshot.plan[0]].any():
+        if self.snapshot.has_impaired_owner:
             return self.predict_gain() > self._parameters.overlap_gain
         return self.predict_gain() > self._parameters.urgent_gain
 

@@ -1,0 +1,49 @@
+# Uplinks and slow ports in the plan
+
+**Problem.** Release 0.4.0 planned for one non-blocking switch. With two switches and 1 Gb/s uplinks it reached a quarter of its rate, and with
+8 slow ports of 20 under half ([baselines-0.4.0.md](baselines-0.4.0.md)). All figures are simulated, one run each, unless a row says otherwise.
+
+## Uplinks
+
+| Option | Decision |
+| --- | --- |
+| A fixed range for each switch, and a price for a foreign layer (a prototype of 30 lines) | Rejected. The ranges would need rules for each departure, and a switch that lacks memory could not cross. |
+| Each uplink as one more node in the prediction's maximum | Kept. It counts the hops of both routes, and the entries that a prompt owner pushes to a decode owner and its standby elsewhere. |
+| That alone | Not enough: below saturation the maximum has no gradient, so nothing would keep crossings rare. A price of 5% times the squared load adds one. |
+
+The search would not find a sorted plan from a mixed one, so its start plans have one range for each switch, equal on both routes.
+Standbys are placed after the search. The score therefore assumes them on their owner's switch, and counts as missing those that fit neither there nor into the uplink.
+
+`Topology` is a plain input: a switch index for each node, and a rate for each switch. No label carries a rate, so an uplink counts as one typical port. A faster
+uplink then costs only the freedom to cross it.
+
+**Failure domains.** One remote copy of 40 layers needs 1.5 Gb/s at peak load, so a busy pool cannot protect a whole switch. Remote copies stop at half of the usable uplink,
+and start with the last layers, which shortens the replay after that switch's loss. At light load all layers get one (tests/planner/test_topology.py). The two policies were not compared in a run.
+
+## Slow ports
+
+A trace of `many-slow-ports.toml` and `slow-ports.toml` with only the uplinks and the start plans showed four causes:
+
+1. **No start plan omitted the slow ports.** With several equal bottlenecks, no single move gains. Starts now exist with and without them.
+2. **The typical rate was the median,** which also capped each link. With half of the ports slow, all looked slow.
+3. **A layer on a slow port is a trap.** A step left one layer on a slowed desktop, because another slowed one was the bottleneck anyway. Its warm standby fell behind within seconds,
+   and the cache then had to cross the full port at 1% a second. That run stayed at 29% to its end.
+4. **Standbys kept pushing into full ports,** and steps moved layers between two slow desktops.
+
+For cause 3, my first idea was a price on every layer of a node whose port was over 15% full in the running plan. I rejected it without a run: the price changes the load that sets it, so
+it would oscillate, and it would exclude ports that gain at moderate load. The price now depends on the scored plan alone: on the port's time against the cycle that computation allows.
+
+**What remains.** If an owner and its standby slow down together, the cache must cross a 100 Mb/s port: 60 s for 0.7 GB on an idle port, and minutes beside the activations.
+A pool of seven in which two slowed desktops were each other's standbys stayed at 22%. Third copies make that rarer, where memory has room.
+
+## Results
+
+These runs include concurrent changes to link estimates and copies.
+
+| Scenario | Before | After | Aim |
+| --- | --- | --- | --- |
+| `two-switches.toml`, share of the ceiling | 24 to 28% | 97%; longest pause 1.9 s | 90% of one switch's rate, which was not run |
+| `many-slow-ports.toml` | 46% | 80%; longest pause 1.3 s | 80% |
+| `slow-ports.toml`, after its event | 31% | 36% with a `slow_port_price` of 2% | 75% |
+
+In the last run the price was too low to move all layers off the slowed ports before their standbys fell behind. It is now 6%.
