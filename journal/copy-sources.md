@@ -27,8 +27,19 @@ A simulated pool of eight with 28 layers and 220 streams, in 160 s with a thrott
 | Standbys as sources, with the changes of [full-links.md](full-links.md) and [data-path.md](data-path.md) | +4.8 ± 2.2; 5 seeds better | Yes |
 | Of that: urgent copies take 60% at a decode node, not 80% | +2.0 ± 1.9; 5 better | Yes |
 | A layer's weights before its cache | -0.6 ± 0.8 | No |
+| An idle origin also sends an urgent layer that only decode owners have (commit 1862de35, reverted) | -0.1 ± 1.5 | No |
 
 Standbys as sources were not measured alone.
+
+Two joiners with empty disks in a pool of six, with the variants of each seed forked from one warm-up; tokens/s in the next 116 s:
+
+| Variant | Seed 1 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- |
+| As kept | 364 | 369 | 336 | 343 | 318 |
+| With the origin | 368 | 371 | 335 | 339 | 314 |
+| Also a second concurrent download, and a window of 12 chunks at a node without decode steps | 358 | 379 | 339 | 337 | 323 |
+
+A wrong guess, then: that the sources limit a joiner. In each variant it gained a layer about every 35 s, where its link carries the weights and the cache of one in about 24 s.
 
 ## Disks
 

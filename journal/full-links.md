@@ -58,6 +58,11 @@ and the pool kept 55% of a ceiling that ignores links. A fast worker's estimate 
 
 **What limits it:** a layer whose only warm caches are behind slow ports must cross one. In `slow-ports.toml` that is 0.7 GB, or a minute of the whole port for each layer.
 
+## Standbys on a link that is nearly full
+
+One second of pushes above 70% used to suspend standbys. With the leader's copy queue, a suspended standby that falls 2% behind waits for its turn and decays meanwhile, so each burst of prompts cost warm
+copies. In `test_the_pushes_to_standbys_do_not_stop_the_pipeline`, 10 and 12 layers were current on two commits. With four such seconds in a row, three seeds had 13 to 15, and the first two paused for at most 1.1 s.
+
 ## Uplinks
 
 The leader counts the copies that cross each labelled uplink, and gives each recipient an equal part of half of it. The share for the pipeline's own traffic is a

@@ -117,8 +117,7 @@ class Pool:
 
     async def locate_weights(self, layer):
         peers = [(p.name, p.address) for p in self.peers if layer in p.runtime.files.layers]
-        origins = [("origin", self.origin.address)]
-        return WeightSources(layer, peers, origins, origins)
+        return WeightSources(layer, peers, [("origin", self.origin.address)])
 
 
 @pytest.fixture
@@ -148,19 +147,6 @@ async def test_weights_come_from_the_disks_of_several_peers_and_not_from_the_ori
     assert all(sent_bytes) and sum(sent_bytes) == pool.layer_bytes
     assert pool.origin.server.sent_bytes == 0
     await wait_until(worker.get_path(3).exists)
-
-
-@pytest.mark.parametrize("is_hanging", [False, True])
-async def test_the_origin_relieves_a_decode_owner_unless_it_hangs(pool, monkeypatch, is_hanging):
-    monkeypatch.setattr(download, "OPTIONAL_SOURCE_TIMEOUT_S", 0.5)
-    worker, source, _ = pool.peers
-    source.store_layers([3])
-    if is_hanging:
-        pool.origin.server._read_chunk = lambda request: asyncio.Event().wait()
-    worker.assign_holdings(Holding(3, is_urgent=True))
-    worker.runtime.loader.client.decode_nodes = {source.name}
-    await worker.wait_for_layer(3)
-    assert (pool.origin.server.sent_bytes == 0) == is_hanging
 
 
 async def test_connections_to_busy_sources_are_limited_after_a_burst(pool, monkeypatch):

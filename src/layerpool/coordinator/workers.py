@@ -167,10 +167,7 @@ class WorkerRegistry:
         near_peers = [peer for peer in peers if self.get_switch(peer[0]) == switch] or peers
         far_peers = [peer for peer in peers if peer not in near_peers][:MAX_WEIGHT_SOURCE_COUNT]
         return WeightSources(
-            layer,
-            near_peers[:MAX_WEIGHT_SOURCE_COUNT],
-            far_peers + origins + degraded_peers,
-            [] if switch else [origin for origin in origins if origin not in coordinators],
+            layer, near_peers[:MAX_WEIGHT_SOURCE_COUNT], far_peers + origins + degraded_peers
         )
 
     async def serve_worker(self, connection: Connection) -> None:

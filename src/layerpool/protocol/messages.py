@@ -279,8 +279,6 @@ class WeightSources(Message, frozen=True):
     layer: int
     peers: list[tuple[str, Address]]  # on the recipient's switch, if any is
     fallbacks: list[tuple[str, Address]]  # other healthy peers, origins, and then degraded peers
-    # Of `fallbacks`: the origins that are no coordinators, if no known uplink is on the way.
-    near_origins: list[tuple[str, Address]] = []
 
 
 # Worker to coordinator.

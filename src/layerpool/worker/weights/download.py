@@ -39,7 +39,6 @@ SOURCE_COUNTS = {TrafficClass.URGENT: 3, TrafficClass.REPAIR: 2, TrafficClass.PR
 FALLBACK_SOURCE_COUNT = 4  # at a cold start, three coordinators and an origin
 MAX_PENDING_WRITE_COUNT = 8
 BUSY_SOURCE_TIMEOUT_S = 1.0
-OPTIONAL_SOURCE_TIMEOUT_S = 2.0  # for a chunk; an origin's file share may hang
 REFUSAL_INTERVAL_S, MAX_REFUSAL_BURST_COUNT = 0.5, 20
 """Limits the connections that a busy source refuses. Each costs both ends a TLS handshake, so
 without a limit the waiting workers of a large pool keep their sources busy."""
@@ -185,18 +184,11 @@ class WeightClient:
     async def download_layer(
         self, sources: WeightSources, download: Download, get_priority: Callable[[], Priority]
     ) -> Outcome:
-        """Use the fallbacks only for a holding, and only if no peer can supply it, now or later.
-
-        An origin also goes before peers that all compute decode steps, since its link is idle.
-        """
+        """Use the origin only for a holding, and only if no peer can supply it, now or later."""
         now_s, layer, traffic_class = get_time_s(), sources.layer, get_priority().traffic_class
         peers = sorted(sources.peers, key=lambda peer: peer[0] in self.decode_nodes)
-        is_single = layer in self._single_source_layers
-        optional_sources = []
-        if peers and peers[0][0] in self.decode_nodes and traffic_class is TrafficClass.URGENT:
-            optional_sources = [] if is_single else sources.near_origins[:1]
-        peers = optional_sources + peers
         unreachable = [peer for peer in peers if now_s < self._unreachable_until_s.get(peer[0], 0)]
+        is_single = layer in self._single_source_layers
         outcomes: set[Outcome] = set()
 
         async def try_sources(candidates: Iterator[Source], admitted: asyncio.Event) -> None:
@@ -204,11 +196,8 @@ class WeightClient:
                 name = source[0]
                 is_corrupt = now_s < self._corrupt_until_s.get((name, layer), 0)
                 if name != self._endpoint.name and not is_corrupt:
-                    timeout_s = OPTIONAL_SOURCE_TIMEOUT_S if source in optional_sources else None
                     outcomes.add(
-                        await self._use_source(
-                            source, layer, download, get_priority, admitted.set, timeout_s
-                        )
+                        await self._use_source(source, layer, download, get_priority, admitted.set)
                     )
 
         async def use_peers(group: list[Source], count: int) -> None:
@@ -263,7 +252,6 @@ class WeightClient:
         download: Download,
         get_priority: Callable[[], Priority],
         on_chunk: Callable[[], None],
-        chunk_timeout_s: float | None,
     ) -> Outcome:
         """COMPLETE means that no range was left to request."""
         (name, address), link, outcome = source, self._endpoint.link, Outcome.COMPLETE
@@ -291,8 +279,7 @@ class WeightClient:
                     start, end = download.take_range(size_bytes)
                     request = WeightRequest(layer, start, end - start, traffic_class)
                     try:
-                        async with asyncio.timeout(chunk_timeout_s):
-                            chunk, payload = await client.request_chunk(request, WeightChunk)
+                        chunk, payload = await client.request_chunk(request, WeightChunk)
                     except BaseException:
                         download.return_range(start, end)
                         raise
