@@ -3,7 +3,7 @@
 import math
 
 from layerpool.protocol.plans import Holding
-from layerpool.worker.cache.push_limit import MAX_FULL_SUSPENSION_S, PushLimiter
+from layerpool.worker.cache.push_limit import FULL_WINDOW_COUNT, MAX_FULL_SUSPENSION_S, PushLimiter
 
 LINK_BYTES_PER_S = 1000
 
@@ -28,10 +28,17 @@ class Follower:
 def test_the_last_standbys_are_suspended_while_the_link_is_full():
     follower = Follower()
     assert not follower.receive_pushes(5, 34)
-    assert follower.receive_pushes(1, 48) == set(range(12, 20))
+    assert follower.receive_pushes(FULL_WINDOW_COUNT, 48) == set(range(12, 20))
     assert follower.receive_pushes(100, 48) == set(range(12, 20))
     assert follower.receive_pushes(3, 40) == set(range(14, 20))
     assert not follower.receive_pushes(1, 10)
+
+
+def test_a_burst_is_paced_and_suspends_nothing():
+    follower = Follower()
+    assert not follower.receive_pushes(FULL_WINDOW_COUNT - 1, 48)
+    assert follower.limiter.max_bytes_per_s < LINK_BYTES_PER_S
+    assert not follower.receive_pushes(10, 20)
 
 
 def test_two_sources_may_fill_the_link():
@@ -40,15 +47,15 @@ def test_two_sources_may_fill_the_link():
 
 def test_a_holding_with_weights_resumes_although_the_link_stays_busy():
     follower = Follower(has_weights=True)
-    assert follower.receive_pushes(1, 48)
+    assert follower.receive_pushes(FULL_WINDOW_COUNT, 48)
     assert not follower.receive_pushes(int(MAX_FULL_SUSPENSION_S), 48)
 
 
 def test_a_layer_that_is_no_standby_any_more_is_not_suspended():
     follower = Follower()
-    assert 19 in follower.receive_pushes(1, 48)
+    assert 19 in follower.receive_pushes(FULL_WINDOW_COUNT, 48)
     follower.standbys.pop()
-    assert follower.receive_pushes(1, 48) == set(range(12, 19))
+    assert follower.receive_pushes(FULL_WINDOW_COUNT, 48) == set(range(12, 19))
 
 
 def test_pushes_are_paced_to_what_the_activations_leave():

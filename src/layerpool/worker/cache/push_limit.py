@@ -14,8 +14,9 @@ WINDOW_S = 1.0
 ACTIVATION_DECAY_S = 10.0  # of the activations' peak rate; the rest of the link is the budget
 MIN_BUDGET_SHARE = 0.25  # of the link
 PACED_PUSH_SHARE = 0.9  # of the budget: the most that the sources may send together
-MAX_PUSH_SHARE = 0.7  # above it, standbys are suspended
+MAX_PUSH_SHARE = 0.7  # above it for FULL_WINDOW_COUNT windows, standbys are suspended
 RESUMPTION_PUSH_SHARE = 0.55  # up to which suspended standbys resume; above it, pacing starts
+FULL_WINDOW_COUNT = 4  # a suspended standby needs a copy, while pacing only delays a burst
 PACING_DURATION_S = 10.0
 MIN_SOURCE_COUNT = 3  # fewer leave the activations a third of a full link
 MAX_FULL_SUSPENSION_S = 30.0  # of a holding with weights, which a move may wait for
@@ -31,6 +32,7 @@ class PushLimiter:
         self._activation_bytes = 0
         self._activation_bytes_per_s = 0.0  # the decaying peak of the windows
         self._paced_until_s = -math.inf
+        self._full_window_count = 0
 
     def record_activations(self, size_bytes: int) -> None:
         self._activation_bytes += size_bytes
@@ -68,7 +70,9 @@ class PushLimiter:
         }
         layers = [holding.layer for holding in standbys if holding.layer in live_layers]
         fitting_count = len(layers) * RESUMPTION_PUSH_SHARE / share if share else math.inf
-        if share > MAX_PUSH_SHARE and source_count >= MIN_SOURCE_COUNT:
+        self._full_window_count = self._full_window_count + 1 if share > MAX_PUSH_SHARE else 0
+        if self._full_window_count >= FULL_WINDOW_COUNT and source_count >= MIN_SOURCE_COUNT:
+            self._full_window_count = 0
             suspended |= dict.fromkeys(reversed(layers[math.ceil(fitting_count) :]), now_s)
         elif share < RESUMPTION_PUSH_SHARE:
             for _ in range(math.ceil(min(max(fitting_count - len(layers), 1), len(suspended)))):
