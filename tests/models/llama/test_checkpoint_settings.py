@@ -10,6 +10,7 @@ from layerpool.models.llama import tokenizer_files
 from layerpool.models.llama.settings import parse_settings
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
+    MIXTRAL_SETTINGS,
     generate_tensors,
     select_architecture,
     write_checkpoint,
@@ -27,6 +28,8 @@ def open_import(directory):
 
 def import_model(directory, family, config, architecture="Llama"):
     settings = DEFAULT_SETTINGS | select_architecture(architecture) | {"vocab_size": 400}
+    if architecture == "Mixtral":
+        settings = MIXTRAL_SETTINGS | {"vocab_size": 400}
     write_checkpoint(directory / "checkpoint", settings, generate_tensors(settings))
     write_tokenizer(directory / "checkpoint", create_document(family), **config)
     return open_import(directory)
@@ -41,6 +44,7 @@ def import_model(directory, family, config, architecture="Llama"):
         ("Llama", LLAMA_CLASS | {"add_prefix_space": False}, "b<s>c</s> d"),
         ("Llama", {"legacy": False}, " b<s> c</s>  d"),
         ("Mistral", LLAMA_CLASS | {"legacy": False}, " b<s> c</s>  d"),
+        ("Mixtral", LLAMA_CLASS | {"legacy": False}, " b<s> c</s>  d"),
         ("Qwen2", {"add_prefix_space": True}, " b<s> c</s> d"),
         ("Qwen2", {"add_prefix_space": False}, "b<s>c</s> d"),
     ],

@@ -11,7 +11,11 @@ from layerpool.models.files import SPLIT_KEY, TEMPLATE_TOKENS_KEY, ModelError
 Document = dict[str, Any]
 
 _DEFAULT_CLASSES = dict.fromkeys(("qwen3", "qwen3_moe"), "Qwen2Tokenizer")
-_FORCED_CLASSES = {"qwen2": "Qwen2Tokenizer", "mistral": "PreTrainedTokenizer"}
+_FORCED_CLASSES = {
+    "qwen2": "Qwen2Tokenizer",
+    "mistral": "PreTrainedTokenizer",
+    "mixtral": "PreTrainedTokenizer",
+}
 _DEFAULT_TOKENS = {
     "GPT2Tokenizer": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
     "LlamaTokenizer": {"bos_token": "<s>", "eos_token": "</s>", "unk_token": "<unk>"},
