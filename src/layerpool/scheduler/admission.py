@@ -15,7 +15,7 @@ from layerpool.scheduler.states import ReaderState
 from layerpool.scheduler.waiting import WaitingQueue
 
 MAX_ADMITTED_COUNT = MAX_SEQUENCE_COUNT * 3 // 4  # the rest is for frees that are under way
-MAX_CANDIDATE_COUNT = 64
+MAX_CANDIDATE_COUNT = 32
 OVERSIZED_TIMEOUT_S = 30.0
 LARGE_HEAD_RATIO = 0.1
 """Of the capacity. A smaller head soon fits, so only much smaller requests may go past it."""
