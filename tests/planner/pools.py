@@ -83,6 +83,7 @@ class Pool:
         self.needs_recovery = True
         self.cutovers = []
         self.replay_count = self.replay_token_count = 0
+        self.reused_ratio = 0.0
         self.paused_count = 0  # of the streams, which wait for their replay
         self.now_s = self.round_trip_s = 0.0
         self.decision = None
@@ -167,6 +168,7 @@ class Pool:
                 desired_token_count=self.desired_token_count,
                 running_count=stream_count - self.paused_count,
                 replay_token_count=self.replay_token_count,
+                reused_ratio=self.reused_ratio,
             ),
             True,
             self.routes.prompt,

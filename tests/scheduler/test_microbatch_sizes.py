@@ -5,8 +5,8 @@ from layerpool.models.interface import RowOptions, SamplingParameters
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.builder import MAX_MICROBATCH_BYTES
 from layerpool.scheduler.issuer import MAX_READY_DELAY_S
-from layerpool.scheduler.microbatches import MAX_MICROBATCH_BYTES
 from layerpool.transport.connection import MAX_SEND_BUFFER_BYTES
 from layerpool.transport.frames import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
 from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT

@@ -274,3 +274,22 @@ def test_adopted_blocks_belong_to_the_key_that_reads_the_most_of_them(pipeline):
     revoke_key(successor, "alice")
     computed_count = successor.count_computed_tokens("probe", private_prompt, api_key_id="bob")
     assert computed_count == len(private_prompt) - 96
+
+
+def test_small_shortage_evicts_only_the_end_of_a_conversation(pipeline):
+    prompt = list(range(3200))
+    pipeline.count_computed_tokens("first", prompt)
+    pipeline.set_capacity(3200)
+    pipeline.evict_prefixes()
+    assert pipeline.count_computed_tokens("second", prompt) == 320  # the reserve for evictions
+
+
+def test_reuse_raises_the_cache_that_the_planner_is_asked_for(pipeline):
+    prompt, demands = list(range(6400)), []
+    for index in range(30):
+        pipeline.start_stream(str(index), [*prompt, index])
+        pipeline.scheduler.refresh_budget(pipeline.now_s)
+        demands.append(pipeline.scheduler.demand)
+        pipeline.scheduler.discard_request(pipeline.now_s, str(index))
+    assert demands[0].reused_ratio == 0 and demands[-1].reused_ratio > 0.9
+    assert demands[-1].desired_token_count > 1.3 * demands[-1].used_token_count

@@ -7,12 +7,13 @@ import math
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.budget import Budget, BudgetPolicy
+from layerpool.scheduler.builder import MicrobatchBuilder
 from layerpool.scheduler.delays import MAX_TRANSIT_S
 from layerpool.scheduler.demand import TierDemand
 from layerpool.scheduler.in_flight import InFlightTable
 from layerpool.scheduler.load import Load
 from layerpool.scheduler.memory import CacheManager
-from layerpool.scheduler.microbatches import IssuedMicrobatch, MicrobatchBuilder
+from layerpool.scheduler.microbatches import IssuedMicrobatch
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.replay import get_replay_timing
 from layerpool.scheduler.table import SequenceTable

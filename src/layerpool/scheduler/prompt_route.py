@@ -70,9 +70,9 @@ class PromptRoutePolicy:
         demand: Demand,
         decode_timing: PipelineTiming,
     ) -> None:
-        self._round_trip_s *= math.exp(
-            -min(elapsed_s, 1) / ROUND_TRIP_DECAY_S
-        )  # an idle route has none
+        """Set the longest prompt that the route accepts. Call `update_pacing` next."""
+        # An idle route has no round trips, so the last ones must not count for long.
+        self._round_trip_s *= math.exp(-min(elapsed_s, 1) / ROUND_TRIP_DECAY_S)
         self.timing = timing if now_s >= self._suspension_end_s else None
         if (timing := self.timing) is None:
             return
@@ -97,13 +97,8 @@ class PromptRoutePolicy:
         chunk = (budget.chunk_token_count, budget.chunk_token_count * position)
         long_count, short_count = self._token_counts
         short_ratio = min(math.sqrt(LONG_TRANSIT_WEIGHT * short_count / max(long_count, 1e-9)), 1.0)
-        self.chunk_durations_s = [
-            timing.cost.predict_duration_s(count, count * position)
-            for count in (
-                chunk[0],
-                max(chunk[0] * short_ratio, count_min_chunk_tokens(timing.cost)),
-            )
-        ]
+        counts = (chunk[0], max(chunk[0] * short_ratio, count_min_chunk_tokens(timing.cost)))
+        self.chunk_durations_s = [timing.cost.predict_duration_s(n, n * position) for n in counts]
         stage_s = predict_bottleneck_s(timing, *chunk)
         self._window_s = WINDOW_LATENCY_RATIO * timing.predict_cycle_s(1, *chunk)
         self._window_s += max(2 * stage_s, PACING_LEAD_S)

@@ -11,9 +11,9 @@ def fix_placement():
     from layerpool.leader.placement import PlannerAdapter
     from layerpool.models import interface
     from layerpool.protocol.plans import Holding, Stage
-    from layerpool.scheduler.microbatches import MicrobatchBuilder
     from layerpool.scheduler.prefixes import PrefixCache
     from layerpool.scheduler.prompt_route import PromptRoutePolicy
+    from layerpool.scheduler.selection import PrefillSelector
 
     stages = (Stage("desk-0", 0, 8),)
     prompt_stages = (Stage("desk-1", 0, 4), Stage("desk-2", 4, 8))
@@ -34,13 +34,13 @@ def fix_placement():
     def accept_sequence(policy, sequence):
         return policy.timing is not None and sequence.issued_length < sequence.prompt_route_end
 
-    def accept_on_decode_route(builder, sequence, batch):
-        return not (sequence.needs_handover or accept_sequence(builder._prompt_policy, sequence))
+    def accept_on_decode_route(selector, sequence, batch):
+        return not (sequence.needs_handover or accept_sequence(selector._prompt_policy, sequence))
 
     PlannerAdapter.decide_placement = decide_fixed_placement
     PlannerAdapter.count_pending_layers = lambda adapter, members: 0
     PromptRoutePolicy.accepts_sequence = accept_sequence
-    MicrobatchBuilder._accepts_on_decode_route = accept_on_decode_route
+    PrefillSelector._accepts_on_decode_route = accept_on_decode_route
     PrefixCache.get_retention_limit = lambda prefixes, used_token_count: sys.maxsize
     interface.MIN_PROMPT_CACHE_TOKENS = 0
 
