@@ -43,3 +43,33 @@ and the longest pause was 1.1 s.
 
 The goal of 95% is missed for a minute: the joiners' copies slow the pipelines to 92%, and the planner
 gives them layers in steps. A split under load has only unit tests.
+
+## Zones
+
+The division ignored switches, so company-floors.toml would have needed 13 Gb/s on each uplink (calculated). Now each switch that can run a pipeline is
+a zone, with its own count, splits and balance. The rules that protect streams stay global: a pipeline that cannot run or drain takes any node.
+
+A floor has half of company.toml's memory, and the old rule of 2.75 copies gave it 0.99 pipelines. `benchmarks.pipeline_size` on one floor's 43 desktops:
+
+| Nodes in a pipeline | 14 | 21 | 43 |
+| --- | --- | --- | --- |
+| Tokens/s | 980 | 1,039 | 901 |
+| Mean copies of a cache | 2.0 | 2.0 | 2.6 |
+
+So a zone also gets a pipeline for every 20 nodes if two copies fit. That gives each floor two.
+
+Simulated: 32 unlabelled desktops on two switches started as two mixed pipelines, and had one on each switch 7 s after the survey, while idle.
+Both pipelines had the same home, so one was dissolved and the other split. A busy pool would wait for the streams of the first,
+and with fewer than four pipelines would not split. It then runs one pipeline with a range on each switch.
+
+A first version kept 9 nodes in a pipeline that gave up remote ones. One then stayed mixed: it was too small to give, and too fast to receive. It keeps 6.
+
+## Arrivals and departures
+
+Every change of the layout restarted the 120 s before a split, so desktops that kept arriving prevented all splits. Only a pipeline that does not
+serve restarts it now, and it is 20 s. A busy pool splits with four pipelines instead of 15. That threshold is calculated, not measured: a fifth of the nodes
+for a minute, against 7% for good.
+
+A dissolving pipeline takes no requests, and keeps its nodes until its longest stream ends, which takes many minutes. A pipeline of 10 nodes
+loses only 4% by the table above. So the threshold fell from 12 nodes to 9, and a drain of 45% of 120 desktops dissolves nothing.
+Releasing the nodes of a dissolving pipeline as its streams end is not built.

@@ -51,10 +51,8 @@ def run_survey(sizes, uplinks, seed, noise=0.1, slow_fraction=0.0, stall_fractio
 @pytest.mark.parametrize("seed", range(4))
 def test_groups_and_uplink_rates_are_found(sizes, uplinks, seed):
     result, groups, _ = run_survey(sizes, uplinks, seed, noise=0.2, stall_fraction=0.03)
-    placed_count = sum(len(nodes) for nodes, _ in result)
-    assert len(result) == len(groups) and placed_count >= 0.95 * sum(sizes)
     for (nodes, ratio), group, uplink in zip(sorted(result), groups, uplinks, strict=True):
-        assert set(nodes) <= set(group)
+        assert nodes == group
         assert 0.75 * uplink < ratio <= uplink
 
 

@@ -28,6 +28,7 @@ MAX_SLOW_FRACTION = 0.1  # of the screening's transfers, on one switch
 FAST_TRANSFERS_PER_NODE = 4  # sent before a grouping is tried; each links two nodes
 MAX_ROUND_COUNT = 20  # random ones, for each attempt
 ATTEMPT_COUNT = 2
+PLACEMENT_ROUND_COUNT = 3
 CONFIRMATION_COUNT = 3
 MIN_GROUP_SIZE = 3
 MAX_CROSSING_RATIO = 0.65  # of the rates of the same nodes' transfers across and within groups
@@ -56,6 +57,11 @@ def survey_switches(nodes: Sequence[str], slow_ratio: float, rng: random.Random)
             if fast_count >= attempt * FAST_TRANSFERS_PER_NODE * len(nodes):
                 break
         groups = _cluster_nodes(nodes, rounds)
+        for _ in range(PLACEMENT_ROUND_COUNT):
+            if not (unplaced := sorted(set(nodes).difference(*groups))):
+                break
+            rounds.append((yield _draw_placement_round(groups, unplaced, rng)))
+            groups = _cluster_nodes(nodes, rounds)
         if len(groups) > 1 and (yield from _confirm_groups(groups, rounds, rng)):
             for group in groups:  # alone, so that slower uplinks do not limit it
                 others = _interleave_groups([g for g in groups if g is not group], rng)
@@ -86,6 +92,23 @@ def _create_ring(nodes: Sequence[str]) -> list[Transfer]:
 
 def _draw_permutation(nodes: Sequence[str], rng: random.Random) -> list[Transfer]:
     return _create_ring(rng.sample(nodes, len(nodes)))
+
+
+def _draw_placement_round(
+    groups: list[list[str]], unplaced: list[str], rng: random.Random
+) -> list[Transfer]:
+    """Let `unplaced` nodes meet each other and the smallest group, which random rounds seldom do.
+
+    A node of the other groups follows each pair of them, which keeps the uplinks full.
+    """
+    smallest = min(groups, key=len) if len(groups) > 1 else []
+    candidates = rng.sample([*unplaced, *smallest], len(unplaced) + len(smallest))
+    others = [node for group in groups if group is not smallest for node in group]
+    rng.shuffle(others)
+    ring = []
+    for index, node in enumerate(candidates):
+        ring += [node, others.pop()] if index % 2 and others else [node]
+    return _create_ring(ring + others)
 
 
 def _interleave_groups(groups: list[list[str]], rng: random.Random) -> list[str]:
