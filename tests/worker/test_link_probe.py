@@ -64,6 +64,20 @@ async def test_one_download_confirms_a_link_and_one_round_detects_its_slowdown(m
     assert monitor.bytes_per_s == pytest.approx(37.5e6)
 
 
+@pytest.mark.parametrize("error_ratio", [0.7, 1.3])
+async def test_a_wrong_sample_expires_although_its_download_is_confirmed(monkeypatch, error_ratio):
+    link, peers = FakeLink(125e6, 0.001), [Address("peer", 1)]
+    for module in (link_probe, link_monitor):
+        monkeypatch.setattr(module, "get_time_s", lambda: link.time_s)
+    monkeypatch.setattr(link_probe, "REPEAT_DELAY_S", 0)
+    monitor = link_monitor.LinkMonitor(link)
+    sample = await link_probe.measure_link(link, peers[0])
+    monitor._samples.extend([sample._replace(bytes_per_s=error_ratio * 125e6)] * 3)
+    for _ in range(9):
+        await monitor.probe_peers(peers)
+    assert monitor.bytes_per_s == pytest.approx(125e6)
+
+
 @pytest.mark.parametrize("bytes_per_s", [2.5e6, 6.25e6, 25e6])
 @pytest.mark.parametrize("round_trip_s", [0.001, 0.004, 0.012, 0.016])
 def test_burst_queues_for_at_most_32_ms(measure_link, bytes_per_s, round_trip_s):

@@ -31,6 +31,7 @@ RARE_PROBE_INTERVAL_S = 60.0
 UNCERTAIN_PROBE_INTERVAL_S = 1.0  # while it has fewer than SAMPLE_COUNT samples
 PROBE_TIMEOUT_S = 3.0
 SAMPLE_COUNT = 3
+MAX_CONFIRMATION_COUNT = 2  # in a row; they repeat a sample with its error, which must expire
 PEER_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the estimate; other peers are probed at once after such a sample
 BUSY_RATIO = 0.7  # of the estimate; with that much traffic, one download replaces a probe
@@ -76,6 +77,7 @@ class LinkMonitor:
         self._link = endpoint.link
         self._round_trips_s: deque[float] = deque(maxlen=5)
         self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
+        self._confirmation_count = 0
         self._fast_peer: Address | None = None  # the last one that confirmed the estimate
         self._has_fallen = asyncio.Event()  # by a check; a probe in progress is then outdated
         self._counters = deque([(get_time_s(), 0, 0)], maxlen=TRAFFIC_SAMPLE_COUNT)
@@ -140,7 +142,9 @@ class LinkMonitor:
 
     async def probe_peers(self, peers: list[Address]) -> None:
         """Probe a random peer, and further ones while the samples are far below the estimate."""
-        previous = max(self._samples) if len(self._samples) == SAMPLE_COUNT else None
+        may_confirm = len(self._samples) == SAMPLE_COUNT
+        may_confirm &= self._confirmation_count < MAX_CONFIRMATION_COUNT
+        previous = max(self._samples) if may_confirm else None
         min_rate = SLOWDOWN_RATIO * self._probed_rate or math.inf
         results: list[tuple[LinkSample, Address]] = []
         for address in self._select_peers(peers, PEER_COUNT, fast_index=1):
@@ -160,7 +164,11 @@ class LinkMonitor:
             return
         if is_slowdown:
             self._samples.clear()
-        self._samples.append(sample)
+        if previous and sample.transfer_s == previous.transfer_s:
+            self._confirmation_count += 1
+        else:
+            self._confirmation_count = 0
+            self._samples.append(sample)
         self._fast_peer = address
         self._round_trips_s.append(sample.round_trip_s)
         self._link.round_trip_s = min(self._round_trips_s)
