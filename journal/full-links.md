@@ -56,6 +56,15 @@ The long pauses of the third row were cutovers to or from a slow port, whose new
 On real processes, one run of that pool at `--scale 16`: both estimates fell within a second, and the first cutover came 1.0 s after the event. The longest pause was 0.85 s, nothing was revoked,
 and the pool kept 55% of a ceiling that ignores links. A fast worker's estimate stayed at 60% of its rate for 40 s, because its traffic seemed to confirm it. Traffic must now reach 70%, not half.
 
+`slow-ports.toml` on real processes, one run without steal time: 88% of the ceiling before the event and **63% after it**, against 10% and a pause of 186 s with release 0.4.0. All three estimates fell within 2 s.
+Nothing was revoked, and all tokens were exact. The first token gap after the event took **3.8 s**, and no later one over 2.3 s. From 90 s after the event, the pool made about 80% of its earlier rate.
+Two simulated runs of earlier commits kept 30 and 38%, with pauses of 6.6 and 3.5 s. In the first, the slow desktops kept decode layers whose only caches they had.
+
+That run also showed that a confirming download repeated the best sample with its error, for minutes. Confirmations no longer count as samples.
+
+A failed attempt at that first gap: when an estimate falls, close the subscriptions of all standbys, which discards the pushes in their sources' buffers. In the pool of six, with both variants of six seeds
+forked from one warm-up, it made 165 against 171 tokens/s in 25 s. The longest pauses were 0.6 to 5.1 s against 0.6 to 4.7 s. So the cause of the first gap is not known.
+
 **What limits it:** a layer whose only warm caches are behind slow ports must cross one. In `slow-ports.toml` that is 0.7 GB, or a minute of the whole port for each layer.
 
 ## Standbys on a link that is nearly full
