@@ -19,12 +19,12 @@ The longest pause of a preempted stream in `measure_max_pause_s`, for six seeds 
 | --- | --- | --- |
 | 0.4.0 | 30 to 68 | 1 |
 | Deadline; after 30 s it displaces a stream that has run for 30 s | 31 to 83 | 5 |
-| The same, first come, first served | 59 to 109 | 8 or more |
+| The same, first come, first served | 59 to 109 | 8 to 10 |
 | The victim has run for ten times its replay | 31 to 72 | 4 |
 | **The same after 20 s** | 21 to 59 | 0 |
 
-First come, first served is worst, because a long stream at the head keeps several short ones out of memory that they would soon free.
-The cause of these waits is that requests are admitted with 48 tokens of reserve, and then grow to several times their size.
+First come, first served is worst, probably because a long stream at the head keeps several short ones out of memory that they would soon free.
+These waits arise because requests are admitted with 48 tokens of reserve, and then grow to several times their size.
 
 Replays that have memory are still prefilled shortest first. By deadline, five long streams resumed before short ones that had been preempted again.
 

@@ -86,7 +86,7 @@ These come from reading the code. None was measured.
 `Situation.READMITTING` exists only to keep the results identical. Its decision is void, but its holdings are adopted, and stay if the next tick awaits an
 owner. Treating it like `AWAITING_OWNER` looks right, and removes two branches.
 
-## One fair order for the waiting queue (proposed, not built)
+## One fair order for the waiting queue (as proposed; [queue-order.md](queue-order.md) has what was built)
 
 `scheduler/priority.py` now states the whole order: service class, urgency, tag. Three promotions still rewrite a sequence's priority, and no fixed key can equal them.
 Each depends on the state at a refresh (whether the head lacks memory, a deficit of admitted tokens, the keys' shares), and one is undone when memory returns.

@@ -33,7 +33,7 @@ to 0.55 s, against 0.43 s with 6.
 
 `DelayCost` evaluates every combination of microbatch count, decode-route prefill and chunk size, and takes the least of
 
-    a * running * (gap + transit / 200) + waiting * backlog / rate
+    a * running * (gap + transit / 300) + 0.3 * waiting * backlog / rate
 
 A node's time for prompts is what the decode route leaves at that count. With one route this is the square-root rule of [scheduling.md](scheduling.md).
 
@@ -53,9 +53,31 @@ A node's time for prompts is what the decode route leaves at that count. With on
 | Three times the backlog's weight | -1.0 ± 0.6 | 1.03, 0.87 | No |
 | A 5-norm | -0.1 | | No |
 | The backlog averaged over 20 s instead of 8 s | +0.1 ± 0.1 | 0.97, 1.06 | No |
+| The backlog's weight 0.2 instead of 0.5, and the transit's 1/500 instead of 1/200 | +0.65 ± 0.18 | 1.12, 1.14 | Half: 0.3 and 1/300, which were not run |
+| Whole rows in the predicted latency | -0.15 ± 0.24 | 1.00, 0.99 | No |
+| Short prompts up to 1.7 times the mean instead of 1.3 | +0.25 ± 0.12 | 1.04, 1.06 | No |
 | Only one route, on the two shared pools with short prompts | -0.2 and -4.2 | 0.32 | Left to the planner |
 
 The rows with overflow's weight and the backlog's weight ran with slices of 80 ms against a base with 50 ms.
+
+### In the simulator
+
+One run each, against the start of this work. The commits also have other changes, so these confirm the direction only: the first four rows have the planner's
+placement by switch, and the others its ordered moves and the cheaper data path too.
+
+| Day | Work | First token p50 | p99 |
+| --- | --- | --- | --- |
+| 1020 | 87.4% to 94.1% | 8.7 to 4.9 s | 48 to 49 s |
+| 1030 | 80.9% to 91.5% | 11.2 to 5.7 s | 97 to 75 s |
+| 1037 | 85.2% to 86.6% | 6.8 to 5.4 s | 23 to 26 s |
+| 1055 | 83.9% to 90.6% | 16.9 to 9.1 s | 46 to 66 s |
+| 1019 | 74.6% to 86.1% | 24.3 to 24.7 s | 139 to 235 s |
+| 1056 | 83.1% to 87.0% | 9.7 to 4.2 s | 36 to 29 s |
+
+Three forks of one warm pool (day 1016, a fixed plan, 35 s) checked the count: 256 tokens/s as selected, 257 with 0.85 times as many microbatches, and 231 with 1.2 times.
+
+measured-costs.toml had 106%, but a first token after 15.9 s and 64 s. A token costs a sixth of the fixed cost there, so chunks of 32 were needlessly large.
+With a minimum of twice the fixed cost, the queue model's median is 9.9 s against 14.4 s for 0.4.0. Its p99 is 54 s against 29 s, because a lone long prompt no longer overflows.
 
 ## The short lane
 
@@ -81,6 +103,23 @@ The limit on a stage's work was applied to the whole gap, and gave way to 1.5 ti
 0.88 s if the decodes need over 0.47 s. Prefill always gets a tenth of the decodes' time, so decodes of 0.8 to 0.88 s still leave no margin.
 At 0.78 s, one run of test_slowdown_limits.py paused for 3.03 s, because the other stages add their latency when the gap is longer than that work.
 
+## A replay
+
+Queue model: replay.toml's pool loses a quarter of its speed and the cache below layer 46, and has an annealed plan at once. All remaining speed would need 186 s.
+
+| Change, cumulative | Half | 90% | All |
+| --- | --- | --- | --- |
+| The delay cost | 80 s | 231 s | 380 s |
+| No rule that releases a slow replay to the decode route | 80 s | 235 s | 374 s |
+| A sequence may return to the prompt route | 80 s | 228 s | 350 s |
+| A replay's last token stays on the decode route | 75 s | 225 s | 328 s |
+
+The last row repairs a fault of the first-token change: the token passed the prompt route alone, through layers without its cache. Replays also no longer share a chunk with a
+new prompt, which had held two of them for 20 s in the last row's run; that was not run again.
+
+The goal of 300 s, which includes the loading of weights, is missed. Until the last tenth, the nodes are about 80% busy: the slowest stage is full, and one owner of later layers has no
+replayed layer. Resumed streams then take about a fifth of the speed at a gap of 1.6 s. The simulated run of the whole scenario did not finish in the time available.
+
 ## Agents
 
 In agents.toml the prompt route was 0% busy. Its owners had no replica, a turn's prefix would have taken over 5 s to pull, and so every turn took the decode route.
@@ -92,3 +131,10 @@ The cache also had room for 122,000 entries with 105,000 in use, so conversation
 | Second copies on the prompt owners, 40% more room at full reuse, partial eviction, and the first form of the delay cost | 62.6 | 0.15 s | 2.8 s, 25 s |
 
 The four changes were not measured separately.
+
+## What stands in the way
+
+- **Short prompts on a pool whose nodes all decode.** Chunks get only the fifth of each node that decodes leave, so the median first token stays near 5 s (days 1037 and 1056).
+  One route gives 3 s.
+- **The p99 of busy-hour.toml.** A prompt of 4,300 tokens needs about 4.5 s on the idle route, which is 55% loaded (calculated). The queue model gives 1.6 s and 9.2 s, against 2.2 s and 7.9 s for 0.4.0.
+- **A throttled decode owner.** On day 1056 it was 99% busy and the others under 45%, until its layers had moved. No microbatch size changes that.
