@@ -63,7 +63,9 @@ Two simulated runs of earlier commits kept 30 and 38%, with pauses of 6.6 and 3.
 That run also showed that a confirming download repeated the best sample with its error, for minutes. Confirmations no longer count as samples.
 
 A failed attempt at that first gap: when an estimate falls, close the subscriptions of all standbys, which discards the pushes in their sources' buffers. In the pool of six, with both variants of six seeds
-forked from one warm-up, it made 165 against 171 tokens/s in 25 s. The longest pauses were 0.6 to 5.1 s against 0.6 to 4.7 s. So the cause of the first gap is not known.
+forked from one warm-up, it made 165 against 171 tokens/s in 25 s. The longest pauses were 0.6 to 5.1 s against 0.6 to 4.7 s. So the cause of the real run's first gap is not known.
+The worst seed's trace has one: the planner cut over at once, and the new owner's missing entries left the slow former owner behind prompt chunks and other pushes. After 2 s the leader
+took the blocked microbatch for lost, and revoked the plan. That is open.
 
 **What limits it:** a layer whose only warm caches are behind slow ports must cross one. In `slow-ports.toml` that is 0.7 GB, or a minute of the whole port for each layer.
 
