@@ -149,6 +149,26 @@ async def test_weights_come_from_the_disks_of_several_peers_and_not_from_the_ori
     await wait_until(worker.get_path(3).exists)
 
 
+async def test_two_origins_share_a_layer_and_send_it_to_one_worker(pool):
+    *workers, second_origin = pool.peers
+    second_origin.server._origin_model = pool.model
+    origins = [pool.origin, second_origin]
+
+    async def locate_weights(layer):
+        peers = [(p.name, p.address) for p in workers if layer in p.runtime.node.layers]
+        return WeightSources(layer, peers, [(origin.name, origin.address) for origin in origins])
+
+    for origin in origins:
+        origin.endpoint.link.set_conditions(LINK_BYTES_PER_S / 10)
+    for worker in workers:
+        worker.runtime.loader._locate_weights = locate_weights
+        worker.assign_holdings(Holding(3, is_urgent=True))
+    for worker in workers:
+        await worker.wait_for_layer(3)
+    sent_bytes = [origin.server.sent_bytes for origin in origins]
+    assert all(sent_bytes) and sum(sent_bytes) == pool.layer_bytes
+
+
 async def test_connections_to_busy_sources_are_limited_after_a_burst(pool, monkeypatch):
     worker, source, _ = pool.peers
     source.store_layers([3])
