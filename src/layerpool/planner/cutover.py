@@ -124,18 +124,18 @@ def _claim_recovery(target: Target, running: Claim) -> tuple[Claim, list[Claim]]
     empty_mask = np.zeros_like(snapshot.is_cached)
     claim = claim_plan(snapshot, plan, is_urgent=True, is_required=False)
     kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
-    only_copies = Claim(empty_mask, snapshot.is_only_copy, is_urgent=True)
+    last_copies = Claim(empty_mask, snapshot.is_last_copy, is_urgent=True)
     if awaits_copies(target):  # a source's memory goes to the target once its copy is complete
         min_capacity = min(snapshot.count_capacity(plan), snapshot.token_count)
         claim = replace(claim, min_capacity=min_capacity)
         sources = Claim(empty_mask, find_copy_sources(snapshot, claim.has_cache), is_urgent=True)
-        return claim, [sources, only_copies, claim, kept]
+        return claim, [sources, last_copies, claim, kept]
     # The lost owners may return, so a replay does not evict anything at first.
     is_waiting = not target.routes.decode or (
         not snapshot.is_cached[plan[0], np.arange(plan.shape[1])].all()
         and target.now_s - target.changed_at_s < snapshot.model.parameters.return_timeout_s
     )
     if target.is_outdated if target.is_exchanging else is_waiting:
-        return claim, [only_copies, kept]
+        return claim, [last_copies, kept]
     claim = replace(claim, is_required=True)
-    return claim, [claim, only_copies, kept]
+    return claim, [claim, last_copies, kept]

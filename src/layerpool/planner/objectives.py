@@ -15,6 +15,7 @@ OVERDUE_MEMORY_PRICE = 10.0  # of a layer's worth of memory that such a layer wa
 SHIFT_STEP_PRICE = 0.3  # the same for a shift; a step may lose that much until the next one
 RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse than a late drain
 EXCHANGE_OVERDUE_PRICE = VIOLATION_PRICE / 2  # instead if the pipeline has stopped for the drain
+SURVIVING_COPY_PRICE = 0.3  # of a cache without which the lost owners' return ends no replay
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 
@@ -47,8 +48,9 @@ def create_target_scorer(target: Target) -> PlanScorer:
     has_copy = is_decode | snapshot.select_second_copies()
     horizon_s = parameters.horizon_s
     if target.mode is Mode.RECOVERING:
-        only_copy_bytes = np.where(snapshot.is_only_copy, snapshot.cache_bytes, 0.0)
-        reservations = [Reservation(only_copy_bytes, parameters.leaving_price)]
+        last_copy_bytes = np.where(snapshot.is_last_copy, snapshot.cache_bytes, 0.0)
+        price = SURVIVING_COPY_PRICE if snapshot.lost_end_layer else parameters.leaving_price
+        reservations = [Reservation(last_copy_bytes, price)]
         horizon_s = parameters.recovery_horizon_s
     else:
         # Decode layers cannot leave before the cutover. Second copies and prompt layers can.

@@ -252,6 +252,15 @@ class Snapshot:
         return is_only_copy
 
     @cached_property
+    def is_last_copy(self) -> BoolArray:
+        """The only copies, and in a replay each layer's warm cache on the largest node too."""
+        if not self.lost_end_layer:
+            return self.is_only_copy
+        nodes = (self.is_cached * (1 + self.memory_bytes[:, None])).argmax(axis=0)
+        is_last_copy: BoolArray = self.get_owner_masks(nodes[None])[0] & self.is_cached
+        return is_last_copy
+
+    @cached_property
     def domains(self) -> IntArray:
         """Each node's failure domain; its own if it has no label, or if all have the same."""
         has_domains = len({node.failure_domain for node in self.nodes}) > 1
