@@ -88,7 +88,8 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         claim = claim_plan(snapshot, target_plan, is_urgent, is_required=False)
         claim = replace(claim, ranks=rank_moves(snapshot, target_plan))
         if target.is_move_overdue():
-            min_capacity = max(snapshot.min_capacity, model.manifest.min_context_tokens)
+            used_count = min(view.demand.used_token_count, snapshot.token_count)
+            min_capacity = max(snapshot.min_capacity, used_count, model.manifest.min_context_tokens)
             claim = replace(claim, min_capacity=min_capacity)
         elif snapshot.move_capacity < snapshot.token_count:
             claim = replace(claim, min_capacity=snapshot.move_capacity)
