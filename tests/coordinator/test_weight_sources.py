@@ -6,18 +6,20 @@ import pytest
 
 from layerpool.coordinator.workers import WorkerRegistry
 
+SWITCHES = {"a": "east", "b": "west", "origin": ""}
+
 
 def locate_weights(switch, degraded_nodes=()):
     """Return the names of the peers and of the fallbacks for layer 0."""
     sessions = {
         name: SimpleNamespace(
-            registration=SimpleNamespace(address=None, is_origin=name == "origin", switch=label),
+            registration=SimpleNamespace(address=None, is_origin=name == "origin"),
             report=SimpleNamespace(loaded_layers={0}, disk_layers=()),
             is_responsive=True,
         )
-        for name, label in {"a": "east", "b": "west", "origin": ""}.items()
+        for name in SWITCHES
     }
-    registry = SimpleNamespace(sessions=sessions)
+    registry = SimpleNamespace(sessions=sessions, get_switch=SWITCHES.get)
     sources = WorkerRegistry.locate_weights(registry, 0, switch, degraded_nodes, [("main", None)])
     return {name for name, _ in sources.peers}, [name for name, _ in sources.fallbacks]
 
