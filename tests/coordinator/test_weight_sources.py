@@ -5,22 +5,23 @@ from types import SimpleNamespace
 import pytest
 
 from layerpool.coordinator.workers import WorkerRegistry
-
-SWITCHES = {"a": "east", "b": "west", "origin": ""}
+from layerpool.protocol.switches import SwitchGroup, SwitchMap
 
 
 def locate_weights(switch, degraded_nodes=()):
     """Return the names of the peers and of the fallbacks for layer 0."""
     sessions = {
         name: SimpleNamespace(
-            registration=SimpleNamespace(address=None, is_origin=name == "origin"),
+            registration=SimpleNamespace(address=None, is_origin=name == "origin", switch=label),
             report=SimpleNamespace(loaded_layers={0}, disk_layers=()),
             is_responsive=True,
         )
-        for name in SWITCHES
+        for name, label in {"a": "east", "b": "", "origin": ""}.items()
     }
-    registry = SimpleNamespace(sessions=sessions, get_switch=SWITCHES.get)
-    sources = WorkerRegistry.locate_weights(registry, 0, switch, degraded_nodes, [("main", None)])
+    registry = WorkerRegistry(*[None] * 5)
+    registry.sessions = sessions
+    registry.switch_map = SwitchMap({"west": SwitchGroup(("a", "b"))})
+    sources = registry.locate_weights(0, switch, degraded_nodes, [("main", None)])
     return {name for name, _ in sources.peers}, [name for name, _ in sources.fallbacks]
 
 
@@ -29,6 +30,7 @@ def locate_weights(switch, degraded_nodes=()):
     [
         ("east", (), ({"a"}, ["b", "main", "origin"])),
         ("east", ("a",), ({"b"}, ["main", "origin", "a"])),
+        ("west", (), ({"b"}, ["a", "main", "origin"])),
         ("north", (), ({"a", "b"}, ["main", "origin"])),
     ],
 )

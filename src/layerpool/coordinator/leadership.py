@@ -134,7 +134,7 @@ class PipelineLeader:
         members = state.layout.pipelines.get(self.pipeline_id)
         controller, now_s = self.controller, get_time_s()
         controller.set_members(now_s, state.layout.version, set(members.nodes if members else ()))
-        controller.views.switch_map = state.switch_map
+        controller.set_switch_map(state.switch_map)
         if members:
             controller.set_leaving_members(state.drained_nodes, members.leaving_nodes)
             controller.set_rebalancing(state.is_rebalancing_enabled)

@@ -43,6 +43,7 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Route
 from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerResult
 from layerpool.protocol.status import Cutover, PipelineLoad, PipelineState, PipelineStatus
+from layerpool.protocol.switches import SwitchMap
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import Address, PoolSettings
 
@@ -150,6 +151,9 @@ class PipelineController:
     def set_missing_layers(self, layers: frozenset[int]) -> None:
         """No coordinator or origin has the files of `layers`."""
         self.views.missing_layers = layers
+
+    def set_switch_map(self, switch_map: SwitchMap) -> None:
+        self.views.switch_map = switch_map
 
     def set_leaving_members(
         self, drained_names: set[str], reassigned_names: Collection[str]
