@@ -73,3 +73,7 @@ for a minute, against 7% for good.
 A dissolving pipeline takes no requests, and keeps its nodes until its longest stream ends, which takes many minutes. A pipeline of 10 nodes
 loses only 4% by the table above. So the threshold fell from 12 nodes to 9, and a drain of 45% of 120 desktops dissolves nothing.
 Releasing the nodes of a dissolving pipeline as its streams end is not built.
+
+The pool of 120 was not simulated: it needs hours. One pipeline's share of it was, once: 17 desktops, of which 8 drain 30 s apart, with 40 layers at four times
+the cost and outputs of half the length. Its `work_ratio` was 1.17, and 1.01 after the last drain; the longest pause was 2.5 s. That leaves out the routing
+between pipelines, and pipelines that lose more than their share.

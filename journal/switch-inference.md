@@ -35,6 +35,7 @@ transfers stalled, was never split in 1,600 surveys.
 
 Real processes in namespaces at scale 16, one run each, 9 desktops and a light load: three switches were found exactly, with uplinks at 96 to 100% of
 their rates. The pool gave 407 tokens/s, and 406 on one switch, where the survey ended with "one switch".
+With unlabelled-switches.toml's 24 desktops and network, a smaller model and 12 cores, the three groups were exact, with uplinks at 90 to 96%.
 
 Simulated: unlabelled-switches.toml's three groups were exact, about 15 s into the cold start. Its uplinks came out at 65 to 80% of their rates,
 presumably because the first downloads of weights shared them. A pool of 10 on two switches, whose survey was withheld until it served, found its groups in 65 s. It gave
