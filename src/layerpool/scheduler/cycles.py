@@ -31,8 +31,12 @@ class Cycles(NamedTuple):
     """Arrays are indexed `[microbatch count, further tokens]`."""
 
     gap_s: FloatArray
-    queued_gap_s: FloatArray  # with the queues at nearly saturated stages
+    queue_ratios: FloatArray  # by which the queues at nearly saturated stages lengthen it
     layer_s: FloatArray  # the time of one typical layer for all microbatches
+
+    @property
+    def queued_gap_s(self) -> FloatArray:
+        return self.gap_s * self.queue_ratios
 
 
 class DecodeModel:
@@ -64,14 +68,14 @@ class DecodeModel:
         latency_s[counts > np.maximum(total_counts, 1)] = np.inf
         gap_s = np.maximum(busy_s, latency_s)
         ratios = np.minimum(busy_s, latency_s) / gap_s * (counts > 1)
-        return Cycles(gap_s, gap_s * (1 + ratios**QUEUE_NORM) ** (1 / QUEUE_NORM), layer_s)
+        return Cycles(gap_s, (1 + ratios**QUEUE_NORM) ** (1 / QUEUE_NORM), layer_s)
 
     def predict_gap_s(self, work: Work) -> float:
         """Return the gap at the best microbatch count."""
         return float(self.predict_cycles(work, np.zeros(1), 0.0).gap_s.min())
 
     def count_max_tokens(
-        self, work: Work, position: float, gap_s: float, stage_s: float = np.inf
+        self, work: Work, position: float, gap_s: float | FloatArray, stage_s: float = np.inf
     ) -> FloatArray:
         """Return, by microbatch count, the further tokens at `position` that fit in `gap_s`.
 
@@ -82,12 +86,13 @@ class DecodeModel:
         layer_s = (counts - 1) * cost.batch_s + cost.predict_duration_s(*work)
         latency_s = layer_s * timing.total_factor + work.token_count * timing.total_hop_token_s
         token_counts = np.minimum(
-            (min(gap_s, stage_s) / timing.bottleneck_factor - layer_s) / token_s,
+            (np.minimum(gap_s, stage_s) / timing.bottleneck_factor - layer_s) / token_s,
             ((gap_s - timing.hop_overhead_s) * counts - latency_s)
             / (token_s * timing.total_factor + timing.total_hop_token_s),
         )
         link_count = gap_s / max(timing.slowest_hop_token_s, 1e-12) - work.token_count
-        return np.maximum(np.minimum(token_counts, link_count), 0.0)
+        max_counts: FloatArray = np.maximum(np.minimum(token_counts, link_count), 0.0)
+        return max_counts
 
 
 class PromptModel:

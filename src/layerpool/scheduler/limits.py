@@ -136,8 +136,11 @@ class GapLimits:
         cost = timing.cost
         token_s = max(cost.token_s + cost.context_s * position, 1e-12)
         prefill_token_s = cost.token_s + cost.context_s * demand.prefill_position
+        cycles = model.predict_cycles(
+            interactive, model.count_max_tokens(interactive, position, gap_s), position
+        )
         count = min(
-            float(model.count_max_tokens(interactive, position, gap_s).max()),
+            float(model.count_max_tokens(interactive, position, gap_s / cycles.queue_ratios).max()),
             math.ceil(max_count * max(prefill_token_s / token_s, 1.0)),
         )
         count = max(count, 1)
