@@ -129,6 +129,7 @@ The cache also had room for 122,000 entries with 105,000 in use, so conversation
 | --- | --- | --- | --- |
 | 0.4.0 with the restructured scheduler | 26.6 | 0.40 s | 6.2 s, 111 s |
 | Second copies on the prompt owners, 40% more room at full reuse, partial eviction, and the first form of the delay cost | 62.6 | 0.15 s | 2.8 s, 25 s |
+| With all of this entry, and the later planner | 65.6 | 0.15 s | 2.7 s, 12 s |
 
 The four changes were not measured separately.
 
@@ -136,5 +137,7 @@ The four changes were not measured separately.
 
 - **Short prompts on a pool whose nodes all decode.** Chunks get only the fifth of each node that decodes leave, so the median first token stays near 5 s (days 1037 and 1056).
   One route gives 3 s.
-- **The p99 of busy-hour.toml.** A prompt of 4,300 tokens needs about 4.5 s on the idle route, which is 55% loaded (calculated). The queue model gives 1.6 s and 9.2 s, against 2.2 s and 7.9 s for 0.4.0.
+- **busy-hour.toml** simulates at 2.5 s and 18.7 s, against 4.8 s and 16.1 s before, and a goal of 2 s and 6 s. Its desktops are mostly 65 to 90% busy, and the slowest
+  requests arrive around the slowdown of four of them. A prompt of 4,300 tokens needs about 4.5 s even on the idle route (calculated). Without events, the queue model gives
+  1.6 s and 9.2 s. busy-floor.toml was not run.
 - **A throttled decode owner.** On day 1056 it was 99% busy and the others under 45%, until its layers had moved. No microbatch size changes that.
