@@ -27,6 +27,7 @@ Each row was found in a trace of the bytes on one link, by class and second.
 | A decode step took 3 s to cross a slow port, and no check started | It waited behind prompt chunks of 0.75 s each **on the same connection** | A connection for each route |
 | The slow end did not check for up to 9 s | Its periodic probe was running on the full link | Checks and probes are separate tasks |
 | Estimates of 200% | Bytes in socket buffers counted as carried, and the scheduler then let more in | The sockets' backlog is subtracted, and a push connection's is at most 50 ms |
+| An estimate of 290% for 4 s | A closed connection's discarded backlog counted as carried | Bytes count only once they have left an open connection |
 | Estimates of 135%, and healthy ports at 98% during copies | The highest of three windows or probes, and then the upper quartile of all workers | The mean of 6 s, and the median of the ordinary workers |
 | **Probes took 10 to 60% of a slow port** | Low results on a full link started further probes, and checks kept the fast link's download size | Traffic of half the estimate replaces both, but for one download that looks for a recovery. Probes then took 0 to 11%. |
 | At a cold start no limit applied | Workers probed only owners, and the first plan has none | Any eight members are the peers until then |

@@ -23,6 +23,7 @@ MIN_FREEZE_DURATION_S = 3.0
 KEEP_ALIVE_INTERVAL_S = 1.0
 MAX_SILENT_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
+MAX_UNRECORDED_BYTES = 64 * 2**10  # that a close omits from `Link.sent_bytes`, and the last frame
 SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
 MAX_PACING_BYTES_PER_S = 2**31 - 1
 TCP_NOTSENT_LOWAT = 25  # on Linux
@@ -77,6 +78,7 @@ class Connection:
         self._reader = reader
         self._transport = transport
         self._has_sent = False
+        self._undelivered_bytes = 0
         self._acknowledged_bytes_at_loss: int | None = None
         self._pacing_rate = MAX_PACING_BYTES_PER_S
         self._max_kernel_backlog_bytes = 0
@@ -95,11 +97,6 @@ class Connection:
     @property
     def unsent_bytes(self) -> int:
         return 0 if self.is_closed else self._transport.get_write_buffer_size()
-
-    @property
-    def backlog_bytes(self) -> int:
-        """`unsent_bytes`, and on Linux those in the socket's buffer."""
-        return self.unsent_bytes + (self._read_tcp_info() or TcpInfo()).unsent_bytes
 
     @property
     def is_peer_host_responsive(self) -> bool:
@@ -123,6 +120,17 @@ class Connection:
                 return TcpInfo(*TCP_INFO_PREFIX.unpack(data.ljust(TCP_INFO_PREFIX.size, b"\0")))
         return None
 
+    def record_delivery(self) -> None:
+        """Add the payload bytes that have left to the link's. A close discards the rest.
+
+        Only Linux tells what is still in the socket's buffer.
+        """
+        if self._undelivered_bytes and not self.is_closed:
+            backlog_bytes = self.unsent_bytes + (self._read_tcp_info() or TcpInfo()).unsent_bytes
+            size_bytes = max(self._undelivered_bytes - backlog_bytes, 0)
+            self._undelivered_bytes -= size_bytes
+            self._link.sent_bytes += size_bytes
+
     def restart_timeout(self) -> None:
         """Count the peer's silence from now on."""
         self._silent_interval_count = 0
@@ -133,7 +141,9 @@ class Connection:
             self.close()
         if not self.is_closed:
             self._has_sent = True
-            self._link.sent_bytes += sum(map(len, payloads))
+            if self._undelivered_bytes > MAX_UNRECORDED_BYTES:
+                self.record_delivery()
+            self._undelivered_bytes += sum(map(len, payloads))
             self._transport.writelines(encode_frame(message, payloads))
 
     def set_pacing_rate(self, bytes_per_s: float) -> None:

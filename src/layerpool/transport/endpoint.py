@@ -44,7 +44,9 @@ class Endpoint:
 
     def count_delivered_bytes(self) -> int:
         """Return the payload bytes that it has sent, without those that still wait at this end."""
-        return self.link.sent_bytes - sum(c.backlog_bytes for c in self._connections)
+        for connection in self._connections:
+            connection.record_delivery()
+        return self.link.sent_bytes
 
     def set_revoked_certificates(self, revoked_certificates: RevokedCertificates) -> None:
         """Close and refuse all connections with revoked peers, in both directions."""
