@@ -47,6 +47,8 @@ PEER_PACKAGES = ["torch==2.13.0", "transformers==5.15.1", "optimum==2.3.1", "nnc
 PEER_PACKAGES += ["openvino-genai==2026.5.1.0", "requests", "pillow"]
 # By default OpenVINO rounds inputs in groups of 32. Q4_8 has groups of 128.
 TUNED_PEER_PROPERTIES = {"DYNAMIC_QUANTIZATION_GROUP_SIZE": 128}
+# With oneDNN restricted to AVX2 on a newer processor, bfloat16 and rounded inputs both fail.
+AVX2_PEER_PROPERTIES = {"INFERENCE_PRECISION_HINT": "f32", "DYNAMIC_QUANTIZATION_GROUP_SIZE": 0}
 BARE_CHUNK_TOKEN_COUNT = 512
 
 
@@ -177,8 +179,9 @@ def compare_model(model_name, arguments):
         import_checkpoint(checkpoint, path, *options)
     model = open_model(path)
     with contextlib.ExitStack() as stack:
-        peers = {"OpenVINO": stack.enter_context(start_peer(model_name, {}, arguments))}
-        if model_name == "int4":
+        properties = AVX2_PEER_PROPERTIES if arguments.avx2 else {}
+        peers = {"OpenVINO": stack.enter_context(start_peer(model_name, properties, arguments))}
+        if model_name == "int4" and not arguments.avx2:
             tuned_peer = start_peer(model_name, TUNED_PEER_PROPERTIES, arguments)
             peers["OpenVINO with groups of 128"] = stack.enter_context(tuned_peer)
         server = stack.enter_context(start_pool(model_name, path, [arguments.cores], arguments))
@@ -204,7 +207,9 @@ def main():
     parser.add_argument("--models", nargs="+", choices=MODELS, default=["int4", "bf16-inputs"])
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--avx2", action="store_true", help="restrict all engines to AVX2")
+    parser.add_argument(
+        "--avx2", action="store_true", help="restrict the kernels and oneDNN to AVX2"
+    )
     arguments = parser.parse_args()
     arguments.threads, arguments.standby_mode = len(arguments.cores), None
     if arguments.avx2:
