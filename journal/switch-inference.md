@@ -41,6 +41,9 @@ Simulated: unlabelled-switches.toml's three groups were exact, about 15 s into t
 presumably because the first downloads of weights shared them. A pool of 10 on two switches, whose survey was withheld until it served, found its groups in 65 s. It gave
 117 to 125 tokens/s meanwhile, 109 before and 118 to 127 afterwards.
 
+Ten desktops on two unlabelled switches, with 160 streams, a throttle and a crash (simulated, one seed): `work_ratio` 0.91 and 446 tokens/s, against 1.00 and 465
+on one switch. The longest pauses were 1.4 and 1.7 s. unlabelled-switches.toml itself has not run to its end.
+
 ## What failed
 
 - **The uplink's rate from one designed round** was half of the truth, since that round met other traffic. The highest sum of all rounds gave 94 to 97%.
