@@ -12,12 +12,12 @@ between the runs too. The small scenarios have the shape of the full ones, with 
 | memory-reclaim | 23%, 294 s ([baseline](baselines-0.4.0.md)) | 83%, 3.2 s, no preemption after either event |
 | The same on real processes | 27%, 154 s | 60%, 19.7 s, no preemption, 98,145 exact tokens |
 | Small morning | 43%, 145 s, a replay | 82%, 20 s; with the queue of copies 88%, 8.6 s |
-| morning | 43%, 265 s, a replay | 75%, 50 s, no replay |
+| morning | 43%, 265 s, a replay | 75% and 50 s; later 79% and 90 s. No replay. |
 | Small switch-outage: from the return to the last stream's token | Not within the run's 50 s | 6.9 s |
-| switch-outage | A pause of 243 s | All streams advance 25 s after the return |
+| switch-outage | A pause of 243 s | 69%. Of 371 streams, 353 advance within 10 s of the return, and the last after 38 s. |
 
 The real run misses its 75%. It was at 69% before the first event, on a machine with a load average of 60 to 80: its layers took 17% longer than their CPU time.
-Its two phases kept 86 and 81% of that rate.
+Its two phases kept 86 and 81% of that rate. morning misses its 30 s, and switch-outage its 10 s for all streams; the sections below say why.
 
 ## Memory
 
@@ -40,6 +40,10 @@ It is now a node without memory in the view. `awaits_copies` replaces the 60 s a
 - A "warm" copy may lack 2%, which was then replayed. A source that computes nothing is now copied to the last entry.
 - **A mistake:** the first queue deferred every other copy during a recovery. In morning, 20 links then idled for 29 s, and the next owner that stopped
   had no standby either: pauses of 29 and 50 s in a row.
+- **Using those links did not shorten the outage:** the next run had one pause of 90 s. The sixth desktop had four layers without a standby, since about
+  half of all second copies were still being rebuilt, at 2 to 3% a second on decode owners' links. The recovery's targets then changed their destinations
+  several times: layer 19 was warm on one node while another copied it from 0%. Two more owners stopped meanwhile. A recovery that keeps its
+  started destinations, and takes any warm holder as a source, is the next step.
 - Two timers remain, for an owner that sends nothing: 3 s, or half of the replay for a suspect one. No rate can be measured there.
 
 ## One copy at a time
@@ -62,6 +66,12 @@ A second fence used to truncate every layer up to the last lost one to the repla
 | The catch-up is urgent, and the recovery prefers the fullest copy | 6.9 s |
 
 The full scenario then took 25 s, of which 14 s were four disk reads on a node that had only the cache of those layers. Such a node now loads their weights during the replay.
+
+In the next run the return saved only a part, and the pause was 241 s: the replay's plan had dropped both copies of surviving layer 19. It now prices one copy of each surviving layer.
+In eight tight pools of the planner's test model, that lost 7 surviving layers instead of 18, and started the replay 2 s sooner, but lowered its predicted rate by 6%.
+
+In the last run the fence came 5.6 s after the return. Seven cutovers for the returned nodes' new link estimates followed within 6 s, and hardly a token came from 159 to 168 s.
+That stall was not traced. Three seeds of the small scenario ended within 6.9, 7.2 and 9.7 s.
 
 A returning worker applies only the first fence that it missed, since it wrote nothing under the later ones. The planted bug `trust_rows_in_flight` shows that the seeds
 detect a fence that keeps too much. Their cache is too small to end a replay, so further seeds ran with any returned entry ending one: 425 passed, with 23 such recoveries.
@@ -87,6 +97,8 @@ In 34 random pools of the planner's test model, with 1.3 copies of memory and on
 The mean over those 150 s fell in one, by 4.5%. The first version flapped in one pool, with 125 cutovers, because a step undid the previous one while its old owner was still pinned.
 
 tight-6's expected failure remains. Its first step after the slowdown takes the last free memory, and the remaining moves form a cycle. They would need the throttled node as a buffer.
+
+Liveness seed 331014 then found that an overdue move could take the memory of the cache in use, which a preemption used to free first. It no longer can.
 
 ## Left open
 
