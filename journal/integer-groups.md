@@ -77,3 +77,14 @@ I had expected faster attention to need new arithmetic. It does not: the 16 part
 Without gain: depth blocks of 256 and 1,024; 288 rows or 8 panels a task; unrolling a whole group (0.92 on AVX2); tiles of 96 queries; prefetching scores; spreading attention's prefetches; packing float inputs by rows (kept), and prefetching them.
 Moving the float tiles' prefetches and checksums out of the inner loop lost 2% to 29%.
 
+## Result
+
+[checkpoints.md](../docs/checkpoints.md#speed) has the tables. **Only the prompt of 512 meets its target.** In the same setting, the build before these changes ran it at 137 tokens/s, against 224 twenty minutes earlier with them.
+That was 1.30 of OpenVINO's defaults, and 0.95 of OpenVINO with inputs in groups of 128. The earlier measurement of 0.95 resembles the second, so that is the row to judge by. With three threads, the new pool had 1.88 (1.66 to 1.94) of the defaults.
+
+## What stands in the way
+
+- **AVX2** executes about 3.4 instructions for each VPMADDUBSW, and the peak loop 2. While instruction issue is the limit, that allows about 60%; the ports would allow 86%. It was never measured on an idle core.
+- **With VNNI**, the dot products run near the peak. About a fifth of a 1.7B layer is outside the tiles: unpacking and outputs 9%, attention 4%, and SiLU, normalization and rounding 6%. Fusing SiLU into the multiplication is not built.
+- **Long prompts and BF16** are limited by attention in float32, which takes 60% of a 1.7B layer at position 3,840 and reaches about 40% of the FMA peak. Narrower arithmetic would be less accurate, and slow to reproduce on AVX2.
+- The pool reaches 0.83 to 0.94 of the bare backend on prompts. Its coordinator shared the cores here; the rest was not traced.
