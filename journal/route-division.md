@@ -60,6 +60,16 @@ A node's time for prompts is what the decode route leaves at that count. With on
 
 The rows with overflow's weight and the backlog's weight ran with slices of 80 ms against a base with 50 ms.
 
+### On real processes
+
+Day 1030's eight desktops without events: 64 streams, prompts of 1,100 tokens at the median, 150 s at scale 16. One run each, with 0.1% steal time or less, while simulations ran at idle priority.
+The commits differ only by this work. One real run can differ by 10 points.
+
+| Commit | Work | Tokens/s | Median gap | First token p50, p99 | Longest pause | Streams that differ from the reference |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5ed31767 | 82.7% | 86 | 0.74 s | 17.9 s, 52 s | 1.0 s | 0 |
+| 2f8b1ca7 | 95.4% | 118 | 0.43 s | 4.7 s, 47 s | 1.3 s | 0 |
+
 ### In the simulator
 
 One run each, against the start of this work. The commits also have other changes, so these confirm the direction only: the first four rows have the planner's
@@ -77,7 +87,8 @@ placement by switch, and the others its ordered moves and the cheaper data path 
 Three forks of one warm pool (day 1016, a fixed plan, 35 s) checked the count: 256 tokens/s as selected, 257 with 0.85 times as many microbatches, and 231 with 1.2 times.
 
 measured-costs.toml had 106%, but a first token after 15.9 s and 64 s. A token costs a sixth of the fixed cost there, so chunks of 32 were needlessly large.
-With a minimum of twice the fixed cost, the queue model's median is 9.9 s against 14.4 s for 0.4.0. Its p99 is 54 s against 29 s, because a lone long prompt no longer overflows.
+With a minimum of twice the fixed cost, it has 107%, 11.3 s and 66 s; 0.4.0 had 95%, 14 s and 47 s. The p99 is worse in the queue model too. The likely cause is that a lone long prompt
+no longer overflows, and short ones overtake it.
 
 ## The short lane
 
