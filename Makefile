@@ -11,6 +11,8 @@ CORE_COUNT := $(shell $(PYTHON) -c "import os; \
 TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "print(min(8, max(1, $(CORE_COUNT) // 4)))")
 # These tests run in virtual time or without I/O, so each needs one core, and no load disturbs it.
 SIMULATED_TESTS := tests/simulation tests/planner tests/scheduler tests/leader
+# Chromium aborts its requests when an address of the machine changes, as other tests make it do.
+BROWSER_TESTS := tests/dashboard
 PYTEST := $(BIN)/pytest --dist worksteal -ra
 
 # `test,clients` adds the tests of third-party clients and of the dashboard in a browser.
@@ -29,21 +31,26 @@ LITELLM_VERSION := 1.116.2
 LITELLM_REQUIREMENTS := tests/gateway/litellm_requirements.txt
 LITELLM_STAMP := .tools/litellm/.installed
 
-.PHONY: install demo test test-simulated test-processes lint constraints
+.PHONY: install demo test test-simulated test-processes test-browser lint constraints
 
 install: .venv/.installed
 
 demo: .venv/.installed
 	$(BIN)/layerpool demo
 
-test: test-simulated test-processes
+test: test-simulated test-processes $(if $(findstring clients,$(TEST_EXTRAS)),test-browser)
 
 test-simulated: $(TEST_STAMP)
 	$(PYTEST) --numprocesses $(CORE_COUNT) $(SIMULATED_TESTS) $(PYTEST_ARGUMENTS)
 
 test-processes: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP) $(LITELLM_STAMP))
 	scripts/install-etcd.sh
-	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(SIMULATED_TESTS:%=--ignore %) $(PYTEST_ARGUMENTS)
+	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS) \
+		$(addprefix --ignore=,$(SIMULATED_TESTS) $(BROWSER_TESTS))
+
+test-browser: $(TEST_STAMP)
+	scripts/install-etcd.sh
+	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(BROWSER_TESTS) $(PYTEST_ARGUMENTS)
 
 lint: $(TEST_STAMP)
 	$(BIN)/ruff check .
