@@ -217,6 +217,9 @@ class Pool:
                 assert by_layer[layer].has_weights
                 assert by_layer[layer].has_cache >= has_cache
             owned_bytes = self._count_bytes(starmap(Holding, owned.get(name, {}).items()))
+            if not self.routes.decode:  # like a running plan, the first may lack the reserve
+                layers = self.planner._target.routes.get_layers().get(name, ())
+                owned_bytes = self._count_bytes(h for h in holdings if h.layer in layers)
             max_bytes = max(self.nodes[name].memory_bytes, owned_bytes)
             assert decision.stages or self._count_bytes(holdings) <= max_bytes
         if decision.needs_stop:
@@ -229,7 +232,7 @@ class Pool:
 
     def _get_required_token_count(self):
         """Return the entries per layer that must fit on a node that holds more than it owns."""
-        return self.planner._snapshot.token_count
+        return self.planner._snapshot.move_capacity
 
     def _cut_over(self, decision, routes):
         for stages in filter(None, routes):

@@ -137,6 +137,7 @@ def test_a_joiner_gets_layers_unless_its_link_is_slow(link_bytes_per_s, is_used)
     faults=st.lists(st.sampled_from(["kill", "throttle", "drain", "join"]), max_size=4),
     standby_mode=st.sampled_from(["warm", "weights", "off"]),
 )
+@example(seed=38, faults=[], standby_mode="off")
 @example(seed=799, faults=["kill", "kill", "kill", "drain"], standby_mode="off")
 def test_service_returns_after_random_faults(seed, faults, standby_mode):
     generator = random.Random(seed)
