@@ -44,6 +44,10 @@ These runs include concurrent changes to link estimates and copies.
 | --- | --- | --- | --- |
 | `two-switches.toml`, share of the ceiling | 24 to 28% | 97%; longest pause 1.9 s | 90% of one switch's rate, which was not run |
 | `many-slow-ports.toml` | 46% | 80%; longest pause 1.3 s | 80% |
-| `slow-ports.toml`, after its event | 31% | 36% with a `slow_port_price` of 2% | 75% |
+| `slow-ports.toml`, after its event | 31% | 36% with a `slow_port_price` of 2%, and 34% with 6% | 75% |
+| The same on real processes at scale 16, with 2% | 10% | 68%; longest pause 3.8 s | 75% |
+| Ten desktops on two switches, on real processes at scale 16 | | 97%, then 83% in a slowdown, and 58% in the 40 s after a crash; longest pause 5.4 s; uplinks 30% | |
 
-In the last run the price was too low to move all layers off the slowed ports before their standbys fell behind. It is now 6%.
+The higher price did not help the simulated run: seven layers had their only warm copies on the three slowed desktops, and took minutes to leave them.
+The real run had left one layer on each slowed desktop for up to 30 s, which the higher price is meant to prevent. That effect was not measured.
+A replay of such layers might end sooner than their copies, at the cost of a long pause. It was not tried.

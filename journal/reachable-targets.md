@@ -28,20 +28,22 @@ Intervals in which copies saturate a port deliver 10 to 18% less than predicted.
 - Waits between a node's decode stages count by its share of decode work, and a throttled node's traffic has a cost of its own.
 - A delay discounts the gain by `horizon / (horizon + delay)`, since another target follows. The earlier price of the delay's logarithm did not depend on the gain.
 
-| Simulated day, one run each | Before | With the first four changes, and concurrent changes to copies and scheduling |
-| --- | --- | --- |
-| 1015 | 84.3% | 86.1% |
-| 1016 | 84.2% | 84.3% |
-| 1020 | 87.4% | 91.3% |
-| 1022 | 93.3% | 94.3% |
-| 1030 | 80.9% | 88.4% |
-| 1037 | 85.2% | 86.0% |
-| 1055 | 83.9% | 86.6% |
-| 1056 | 83.1% | 83.7% |
+| Simulated day, one run each | Before | With the first four changes | With all five | Longest pause, before and with all five |
+| --- | --- | --- | --- | --- |
+| 1015 | 84.3% | 86.1% | 87.5% | 4.8 and 4.5 s |
+| 1016 | 84.2% | 84.3% | | |
+| 1020 | 87.4% | 91.3% | 100% | 8.9 and 5.7 s |
+| 1022 | 93.3% | 94.3% | 98.3% | 1.2 and 1.7 s |
+| 1030 | 80.9% | 88.4% | 92.2% | 4.0 and 8.0 s |
+| 1037 | 85.2% | 86.0% | 87.8% | 1.9 and 1.7 s |
+| 1055 | 83.9% | 86.6% | 96.5% | 8.7 and 6.1 s |
+| 1056 | 83.1% | 83.7% | 87.7% | 4.5 and 2.4 s |
 
-The longest pause rose on days 1015 (4.8 to 9.6 s) and 1030 (4.0 to 7.8 s), and fell by 1.4 to 3.7 s on days 1016, 1020, 1055 and 1056.
+Both later columns include concurrent changes to copies and scheduling.
 **The planner's own share of the gain is not shown.** In the fluid model, these changes alone gain 0.3 ± 0.8 points on 12 days: further copies offset what the throttled nodes no longer lose.
 The discount changed four days by -1.5, -0.6, 0.7 and 1.2 points there, and `evening.toml` from 75.4 to 77.4%.
+
+With the first four changes, the simulated `evening.toml` reached 74%. Its drains had not ended when the desktops were switched off, and the replay paused streams for 61 s.
 
 ## Attempts that failed
 

@@ -7,6 +7,7 @@ among the last layers, where a replay recomputes the whole model.
 | --- | --- |
 | Placement in descending order, and a layer without room takes the memory of one early copy | Seed 46 still replayed for 151 s: layer 77 had no copy, beside 2, 4 and 9. The nodes held more copies than fit at the grown reserve, so one was not enough. |
 | It takes as many early copies as it needs, on the node where the last of them is earliest | Seeds 45 and 46: 91 and 101% of the ceiling, with pauses of 14.9 and 4.5 s |
+| The same with a limit on the disk reads of one standby, and concurrent changes to recoveries | 101 and 102%, with pauses of 8.0 s |
 
 The order alone is not enough, because an existing copy keeps its memory, and plans change after the first placement.
 
