@@ -101,5 +101,18 @@ With attempt 2, pool 11 reached 65%, with 7% steal time and six workers on the f
 all boundaries would need none. The cost model predicts 8% more for the shift (`test_layers_shift_through_full_nodes_after_a_slowdown`, an expected failure).
 Three real runs of 4ed424b on an idle machine moved three layers, and reached 76 to 78%, against 73 to 76% before the slowdown. That the further stages explain their whole shortfall is not shown.
 
+**Why real runs of the pool of six stayed at 76 to 78%.** Four pools ran side by side on 32 cores, alternating release 0.4.0 with the new warm-up (7f32409) and eff85b4, which has the
+uplinks' cost model and the new order of standbys. One more run of each commit was cut off at 520 s, and has no figures. Tokens were not compared.
+
+| Commit | Steal time | tight-3: share after the render, recovery | tight-6 | tight-7 | tight-10 |
+| --- | --- | --- | --- | --- | --- |
+| 7f32409 | 12% (1% in tight-10) | 81%, 19 s | **77%**, 109 s | 75%, 127 s | 84%, 28 s |
+| 7f32409 | 0% | 90%, 5 s | 89%, 0 s | 86%, 2 s | 90%, 12 s |
+| eff85b4 | 0% | 81%, 22 s | 88%, 1 s | 85%, 1 s | 81%, 25 s |
+| eff85b4 | 0% | 90%, 5 s | 89%, 0 s | 83%, 11 s | 86%, 16 s |
+
+No pause was over 2.8 s. The same code gives 77 or 89%, with the host's load. With three streams, a token waits for seven hops and their thread wakeups, which a busy host delays and the
+simulator takes as constant. That is not the whole explanation: the earlier runs reported at most 0.3% steal time, and their machine was not examined.
+
 **Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, and tests/planner/test_standby_traffic.py.
 `test_throughput_of_three_full_nodes_returns_after_a_slowdown` is the expected failure.
