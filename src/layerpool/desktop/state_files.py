@@ -28,10 +28,11 @@ def read_state(path: Path, struct_type: type[T]) -> T:
         raise LayerpoolError(f"cannot read {path}: {error}") from error
 
 
-def write_state(path: Path, state: object) -> None:
+def write_state(path: Path, state: object, *, create_directory: bool = True) -> None:
     """Replace `path` atomically and durably with a private file."""
     try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if create_directory:
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         # After `sudo layerpool pause`, an unprivileged worker must be able to read the file.
         write_private_file(path, msgspec.json.encode(state), inherit_owner=True)
     except OSError as error:
@@ -48,6 +49,7 @@ def _write_changed_state(path: Path, state: object) -> None:
         if path.read_bytes() == msgspec.json.encode(state):
             return
     try:
-        write_state(path, state)
+        # A data directory that is gone may be on an absent disk, whose mount point must stay empty.
+        write_state(path, state, create_directory=False)
     except LayerpoolError as error:
         logger.warning("%s", error)
