@@ -131,6 +131,9 @@ new prompt, which had held two of them for 20 s in the last row's run; that was 
 The goal of 300 s, which includes the loading of weights, is missed. Until the last tenth, the nodes are about 80% busy: the slowest stage is full, and one owner of later layers has no
 replayed layer. Resumed streams then take about a fifth of the speed at a gap of 1.6 s. The simulated run of the whole scenario did not finish in the time available.
 
+In test_long_replay.py's pool (simulated), 3 of 27 streams still do not resume within 600 s. The weights take about 115 s, and the five desktops are then 78 to 100% busy.
+One of the three has only 1,600 tokens, although longer ones resumed. It probably overflowed to the decode route and stayed there; that was not traced.
+
 ## Agents
 
 In agents.toml the prompt route was 0% busy. Its owners had no replica, a turn's prefix would have taken over 5 s to pull, and so every turn took the decode route.

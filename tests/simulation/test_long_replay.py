@@ -51,14 +51,17 @@ def test_every_stream_of_a_large_replay_resumes_before_the_stall_timeout():
     with start_run(create_replay_scenario(), ONE_MACHINE, options, RunOptions()) as run:
         run.advance_to(CRASH_S + STALL_TIMEOUT_S)
         records = list(run.load.iterate_records(run.start_s))
-    assert not [record.message for record in records if record.message]
     interrupted = [
         record
         for record in records
         if record.token_times_s
         and record.token_times_s[0] < CRASH_S < record.end_s - MAX_DELIVERY_S
     ]
-    stalled_count = sum(r.token_times_s[-1] < CRASH_S + MAX_DELIVERY_S for r in interrupted)
+    stalled = [r for r in interrupted if r.token_times_s[-1] < CRASH_S + MAX_DELIVERY_S]
+    # The timeout counts from a stream's last token, so it can expire just before the run's end.
+    timed_out = [r for r in stalled if "no token was generated" in (r.message or "")]
+    assert not [r.message for r in records if r.message and r not in timed_out]
+    stalled_count = len(stalled)
     assert stalled_count < len(interrupted) / 2, "the replay is slower than the known issue"
     if stalled_count:
         raise StreamStalledError(f"{stalled_count} of {len(interrupted)} streams did not resume")
