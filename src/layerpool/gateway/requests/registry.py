@@ -170,6 +170,8 @@ class GenerationRegistry:
 
     def is_paused(self, generation: Generation) -> bool:
         """Whether a background request waits for a slot, or for the end of a long outage."""
+        if self._backend.is_ready():
+            self._ready_s = get_time_s()  # the supervision may not have seen the outage end yet
         is_outage = get_time_s() - self._ready_s > self._stall_timeout_s
         return is_outage or generation.phase is RequestPhase.WAITING
 
