@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import signal
 
 import pytest
 
@@ -127,6 +128,21 @@ def test_unknown_worker_without_a_generation_never_confirms_an_image(pool):
         pool.wait_for_log("c0", "'w1' connected")
         pool.check_refusal(UNCONFIRMED_TEXT)
         pool.kill_nodes("c0")
+
+
+def test_worker_of_a_frozen_coordinator_objects_before_another_confirms_an_image(pool):
+    pool.create_pool("w0", "w1")
+    key = pool.create_key("revoked")
+    pool.save_image("c1")
+    pool.kill_nodes("w1")
+    pool.revoke_key(key)
+    pool.processes["c0"].send_signal(signal.SIGSTOP)
+    pool.start_witness("w1")
+    pool.wait_for_log("w1", "no connection")
+    pool.start_coordinator(1, pool.model_path, "--name", "c0")
+    pool.check_refusal(OUTDATED_TEXT, key["key"], index=1)
+    pool.processes["c0"].send_signal(signal.SIGCONT)
+    pool.check_service()
 
 
 def test_image_without_a_quorum_refuses_a_revoked_coordinator_token(pool):

@@ -36,8 +36,7 @@ async def test_signing_in_and_out(local_pool, page):
         await expect(message).to_contain_text(text)
         await expect(key_input).to_be_focused()
     await submit_key(page, f" {local_pool.admin_key} ")
-    # On a busy machine the pool can take a desktop for slow.
-    await expect(page.locator("#health")).to_have_text(re.compile("^(Ready$|Serving, with)"))
+    await expect(page.locator("#health")).to_have_text("Ready")
     await page.reload()
     await expect(get_node_row(page, "origin")).to_contain_text("supplies weights")
     for term in ("Epoch", "Pipeline", "Warm standby", "Origin"):

@@ -220,6 +220,8 @@ class Pool:
             if not self.routes.decode:  # like a running plan, the first may lack the reserve
                 layers = self.planner._target.routes.get_layers().get(name, ())
                 owned_bytes = self._count_bytes(h for h in holdings if h.layer in layers)
+                weight_bytes = self._count_bytes(Holding(layer, False) for layer in layers)
+                assert weight_bytes <= self.nodes[name].memory_bytes
             max_bytes = max(self.nodes[name].memory_bytes, owned_bytes)
             assert decision.stages or self._count_bytes(holdings) <= max_bytes
         if decision.needs_stop:

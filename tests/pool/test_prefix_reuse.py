@@ -21,14 +21,20 @@ def complete_prompt(pool, api_key, prompt):
     return token_ids, completion.usage.prompt_tokens_details.cached_tokens
 
 
+def has_copied_entries(pool, entry_count):
+    """A standby that lacks up to 256 entries is not pending, so the sent bytes count too."""
+    status, manifest = pool.get_status(), pool.model.manifest
+    sent_bytes = sum(node.statistics.get("cache_bytes_sent", 0) for node in status.nodes)
+    expected_bytes = entry_count * manifest.layer_count * manifest.cache_bytes_per_token
+    return not status.pipelines[0].pending_layer_count and sent_bytes >= expected_bytes
+
+
 def test_history_is_reused_by_its_key_only_and_survives_a_crash(start_pool):
     pool = start_pool(workers=3)
     history, cached_counts = list(range(3, 103)), []
     for turn in range(3):
         if turn == 2:
-            pool.wait_until(
-                lambda: not pool.get_status().pipelines[0].pending_layer_count, "copies"
-            )
+            pool.wait_until(lambda: has_copied_entries(pool, 160), "copies")
             victim = list_owners(pool.get_status())[0]
             pool.kill_host(victim)
             pool.wait_until(lambda: victim not in list_owners(pool.get_status()), "failover")  # noqa: B023
