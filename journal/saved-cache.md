@@ -104,3 +104,15 @@ Liveness seed 331014 then found that an overdue move could take the memory of th
 
 - A stream never changes its pipeline by plan. That needs a replay on the other pipeline, and so a pause that a drain must not cause.
 - A drained node with the only copy of a cache still gets those layers. It could send the copy now, but all streams would pause for 15 s a layer.
+
+## On an idle machine, memory-reclaim still pauses for minutes
+
+Three runs of 87b1d58f on 18 idle cores, without steal time, beside tight-crash. Tokens were not compared. Release 0.4.0's runs, alternated with them, did not end within their 530 s.
+
+| Share of the ceiling | Before the events | After the first: share, pause | After the second | Preemptions |
+| --- | --- | --- | --- | --- |
+| 48% | 84% | 10%, **144 s** | 68% | 1 |
+| 49% | 86% | 79%, 3.3 s | 10%, **152 s** | 0 |
+| 46% | 85% | 10%, **156 s** | 63% | 0 |
+
+So the simulator's 83% and the one real run with a pause of 20 s do not generalize. The runs' logs were not kept. No tight-crash run of that commit ended in time, because its warm-up waits longer for the standbys.

@@ -50,3 +50,51 @@ The whole run took 420 s for tokens that need 357 s at the ceiling and 218 s at 
 4. **A first token mostly waits.** The prompt route had 22 to 32 stages, and a chunk was computed for under half of its time on them. The median prompt needs 3.1 s on one desktop of speed 1.
 
 So the healthy pool is busy, and needs less work for each token: fewer hops and less CPU time beside the layers. After a fault it waits for one stage and for paced copies, which is coordination.
+
+## After the changes to the planner, the leader, the scheduler and the links: e72f4e3b, one run
+
+Other machines, with the same victims. **It is not faster at real size**: 80% of the ceiling against 85%, with the median first token at 5.0 s against 11.5 s. desk-23 lost
+about one core to steal time until the crash, and the planner treated it as a second render, so the two runs are not a fair pair. Both waits for standbys in the warm-up timed out; in the first run, one did.
+
+| | Healthy | Render on desk-01 | Crash of desk-15 |
+| --- | --- | --- | --- |
+| Duration | 30 s | 240 s | 150 s |
+| The same tokens at the ceiling; at the arithmetic limit | 28 s; 17 s | 197 s; 120 s | 112 s; 69 s |
+| Share of the ceiling (`work_ratio`), longest pause | 89%, 1.2 s | 83%, 2.9 s | 74%, **29.8 s** |
+| Machines with transfers | 8 | 16 | 14 |
+| Half, 90% and all of them had finished after | Not even half within the phase | 225 s; not within the phase | Not even half within the phase |
+| Computing: decodes, prompts | 52%, 32% | 44%, 30% | 41%, 27% |
+| Waiting for the previous stage | 17% | 24% | 31% |
+| Waiting for cache, weights or a plan | 0% | 0% | 0% |
+| Without layers | 0% | 2% | 1% |
+| Sending: share of the link, mean and busiest | 26%, 45% | 26%, 46% | 26%, 49% |
+| Of that, in MB/s a worker: activations, cache, weights | 12, 17, 2 | 12, 16, 3 | 11, 19, 4 |
+| Disk busy: mean, busiest | 1%, 16% | 1%, 4% | 1%, 7% |
+| CPU time beside the layers, cores a worker | 0.33 | 0.33 | 0.33 |
+| Token gap: median, slowest 1% | 0.72 s, 0.98 s | 0.86 s, 1.61 s | 0.81 s, 1.12 s |
+| Its parts: computed, queued, in hops or paused | 67%, 9%, 24% | 55%, 9%, 35% | 55%, 9%, 36% |
+| First token: median, slowest 1% | 7.1 s, 59 s | 4.6 s, 78 s | 5.1 s, 67 s |
+| Computed part of a prompt chunk's time on workers | 26% | 34% | 28% |
+| Steal time in cores: median, maximum | 0.01, 0.95 | 0.01, 0.98 | 0.01, 0.32 |
+
+The 420 s produced tokens that need 337 s at the ceiling and 206 s at the arithmetic limit: 1.25 and 2.04 times as long. No request failed. During the crash's pause, workers count as waiting for the previous stage.
+
+**What stands in the way.**
+
+1. **Weights still wait for their pacing.** desk-02 had the cache of layer 42, but its download of the weights stood at 0% behind three others when the owner crashed. All streams then waited
+   27 s for that file, which came from the origin at 65 MB/s. Links were a quarter full before. After that pause the pool ran at about 93%, where the first run stayed at 75%.
+2. **Transfers never end.** The pool had 25 cutovers in 420 s, against 10, and 12 of them followed desk-23's changing speed.
+3. **The data path costs a third of a core**, and hops a quarter of the healthy token gap. Neither fell at real size.
+4. **The slowest first tokens got slower**: 73 s at p99, against 41 s.
+
+## Simulated days, before and after
+
+Fourteen random days of 8 to 16 desktops, one run each on 01f0989 and c6d046f1. Most were used for tuning.
+
+| | 01f0989 | c6d046f1 |
+| --- | --- | --- |
+| `work_ratio`: median, worst | 84.7%, 74.6% | 89.1%, 78.8% |
+| First token, median over the days: p50, p99 | 10.9 s, 43 s | 5.5 s, 65 s |
+| Days with a pause over 10 s | 1 | 2 |
+
+The mean gain is 3.5 ± 1.6 points. Three days lost: 1051 (-8.7; overloaded, with long prompts), 1048 (-6, with a pause of 18.5 s) and 1054 (-2).
