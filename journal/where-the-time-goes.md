@@ -77,13 +77,13 @@ about one core to steal time until the crash, and the planner treated it as a se
 | Computed part of a prompt chunk's time on workers | 26% | 34% | 28% |
 | Steal time in cores: median, maximum | 0.01, 0.95 | 0.01, 0.98 | 0.01, 0.32 |
 
-The 420 s produced tokens that need 337 s at the ceiling and 206 s at the arithmetic limit: 1.25 and 2.04 times as long. No request failed. During the crash's pause, workers count as waiting for the previous stage.
+The 420 s produced tokens that need 337 s at the ceiling and 206 s at the arithmetic limit: 1.25 and 2.04 times as long. No request failed, and a sample of 23,515 tokens equalled the reference. During the crash's pause, workers count as waiting for the previous stage.
 
 **What stands in the way.**
 
 1. **Weights still wait for their pacing.** desk-02 had the cache of layer 42, but its download of the weights stood at 0% behind three others when the owner crashed. All streams then waited
    27 s for that file, which came from the origin at 65 MB/s. Links were a quarter full before. After that pause the pool ran at about 93%, where the first run stayed at 75%.
-2. **Transfers never end.** The pool had 25 cutovers in 420 s, against 10, and 12 of them followed desk-23's changing speed.
+2. **Transfers never end.** The pool had 25 cutovers in 420 s, against 10, and 13 of them followed desk-23's changing speed.
 3. **The data path costs a third of a core**, and hops a quarter of the healthy token gap. Neither fell at real size.
 4. **The slowest first tokens got slower**: 73 s at p99, against 41 s.
 
