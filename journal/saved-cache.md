@@ -115,4 +115,7 @@ Three runs of 87b1d58f on 18 idle cores, without steal time, beside tight-crash.
 | 49% | 86% | 79%, 3.3 s | 10%, **152 s** | 0 |
 | 46% | 85% | 10%, **156 s** | 63% | 0 |
 
+One later run, of 4f1f8645 on a busy machine with 4.6% steal time, had no pause over 5 s, and reached 55%: 74% before the events, then 57% and 47%.
+It does not show whether the long pause is gone.
+
 So the simulator's 83% and the one real run with a pause of 20 s do not generalize. The runs' logs were not kept. No tight-crash run of that commit ended within the 530 s.
