@@ -112,7 +112,12 @@ def run_workers(
                 credentials = await load_or_enroll(data_directory, spec.name, join_token, addresses)
                 host = get_host(spec.name)
                 settings = WorkerSettings(
-                    spec.name, data_directory, Address(host, 0), addresses, advertised_host=host
+                    spec.name,
+                    data_directory,
+                    Address(host, 0),
+                    addresses,
+                    advertised_host=host,
+                    switch=spec.switch or "",
                 )
                 limits = WorkerLimits(spec.memory_bytes, DISK_BYTES)
                 worker = service.Worker(

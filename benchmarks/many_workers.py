@@ -1,8 +1,8 @@
 """Loads real coordinators with many cheap workers and streams on one machine.
 
-The model, the mix of desktops and the API keys are those of company.toml. Prompts are short, links
-are unlimited, memory is ample, and layers sleep instead of computing, so only the coordinators'
-figures count. With several coordinators, the first pipeline's leader is then killed.
+The model, the desktops, their switches and the API keys are those of company-floors.toml. Prompts
+are short, links are unlimited, memory is ample, and layers sleep instead of computing, so only the
+coordinators' figures count. With several coordinators, the first pipeline's leader is then killed.
 """
 
 from __future__ import annotations
@@ -38,7 +38,7 @@ from layerpool.testbed.load.workload import Workload
 from layerpool.testbed.reports.records import StreamRecord, write_lines
 from layerpool.testbed.scenario import LengthDistribution, read_scenario
 
-SCENARIO = read_scenario(Path(__file__).parent / "scenarios" / "company.toml")
+SCENARIO = read_scenario(Path(__file__).parent / "scenarios" / "company-floors.toml")
 SCALE = 512
 WEIGHT_SCALE = 16  # divides the weights further, since one machine copies them for all workers
 PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.5, max=16)
@@ -80,9 +80,8 @@ def start_workers(
     for index in range(options.worker_count):
         node = nodes[index * len(nodes) // options.worker_count]
         memory_bytes = scale_memory(node.memory_gb, SCALE)
-        specs.append(
-            WorkerSpec(f"{NAME_PREFIX}{index}", memory_bytes, node.speed / options.cost_factor)
-        )
+        speed = node.speed / options.cost_factor
+        specs.append(WorkerSpec(f"{NAME_PREFIX}{index}", memory_bytes, speed, switch=node.switch))
     endpoints = [pool.network.endpoints[name] for name in pool.spec.coordinator_names]
     addresses = tuple(Address(endpoint.address, endpoint.pool_port) for endpoint in endpoints)
     for index in range(options.process_count):
