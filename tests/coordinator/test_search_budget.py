@@ -65,3 +65,13 @@ def test_one_pipeline_searches_one_slice_in_each_tick(measure_shares):
     slice_s = search_budget.MAX_SLICE_S
     expected_share = slice_s / (slice_s + TICK_INTERVAL_S)
     assert measure_shares([True], 0.001, 0.0) == pytest.approx([expected_share], rel=0.05)
+
+
+@pytest.mark.parametrize(("pipeline_count", "expected_s"), [(1, 0.1), (3, 0.2), (8, 0.25)])
+def test_running_pipelines_share_the_tick_rate(pipeline_count, expected_s):
+    budget = SearchBudget()
+    accounts = [SearchAccount(budget) for _ in range(pipeline_count)]
+    for account in accounts:
+        account.add_credit(0.0, is_searching=False, is_recovering=False)
+    assert accounts[0].get_tick_interval_s(is_running=True) == pytest.approx(expected_s)
+    assert accounts[0].get_tick_interval_s(is_running=False) == TICK_INTERVAL_S

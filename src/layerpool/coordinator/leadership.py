@@ -211,16 +211,17 @@ class PipelineLeader:
         return self._lease.is_valid(self.lease_id)
 
     async def _run_ticks(self) -> None:
-        controller, due_s = self.controller, get_time_s()
+        controller, due_s, interval_s = self.controller, get_time_s(), TICK_INTERVAL_S
         while True:
             self._search_account.add_credit(
                 get_time_s() - due_s,
                 controller.is_searching(),
                 controller.phase is Phase.RECOVERING,
             )
-            controller.handle_tick(get_time_s())
-            due_s = get_time_s() + TICK_INTERVAL_S
-            await asyncio.sleep(TICK_INTERVAL_S)
+            controller.handle_tick(get_time_s(), interval_s)
+            interval_s = self._search_account.get_tick_interval_s(controller.phase is Phase.RUNNING)
+            due_s = get_time_s() + interval_s
+            await asyncio.sleep(interval_s)
 
     async def _commit_as_leader(self, key: str, value: bytes) -> bool:
         if not self.is_lease_valid():  # a restored store can give `revision` to another leader

@@ -1,4 +1,4 @@
-"""Limits the time that all planners of a coordinator search on its event loop.
+"""Limits the time that all pipelines of a coordinator spend on ticks and searches on its loop.
 
 That loop also renews the lease, commits tokens and serves the clients. The searches get what those
 leave of `MAX_LOOP_UTILIZATION`, or of `BURST_LOOP_UTILIZATION` after a quieter time, so that the
@@ -11,6 +11,7 @@ import math
 from collections.abc import Callable
 
 from layerpool.environment import get_thread_time_s, get_time_s
+from layerpool.leader.pipeline import TICK_INTERVAL_S
 
 MAX_LOOP_UTILIZATION = 0.55
 BURST_LOOP_UTILIZATION = 0.75
@@ -18,6 +19,8 @@ MAX_BURST_S = 3.0  # of the loop's time above `MAX_LOOP_UTILIZATION`
 MIN_SEARCH_SHARE = 0.1  # a saturated coordinator's pipelines must still recover and rebalance
 MAX_SLICE_S = 0.03  # of one tick; a step's excess is subtracted from later ticks' credit
 MAX_TICK_DELAY_S = 0.05  # beyond it, the loop is saturated or its process is short of CPU time
+MAX_TICKS_PER_S = 15.0  # of all running pipelines together; a tick takes about 4 ms
+MAX_TICK_INTERVAL_S = 0.25  # half of the planner's interval between evaluations
 MEASUREMENT_INTERVAL_S = 0.5
 RECOVERY_WEIGHT = 4.0  # of a pipeline that serves nothing until its search ends
 
@@ -55,6 +58,11 @@ class SearchAccount:
         self._budget = budget
         self._credit_s = 0.0
         self._refilled_s = -math.inf
+
+    def get_tick_interval_s(self, is_running: bool) -> float:
+        """Tokens wait for no tick of a running pipeline, so those share `MAX_TICKS_PER_S`."""
+        interval_s = len(self._budget.weights) / MAX_TICKS_PER_S if is_running else 0.0
+        return min(max(interval_s, TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
 
     def add_credit(self, tick_delay_s: float, is_searching: bool, is_recovering: bool) -> None:
         """Call this before each tick."""

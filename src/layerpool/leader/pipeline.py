@@ -48,7 +48,7 @@ from layerpool.scheduler.scheduler import Scheduler
 from layerpool.settings import Address, PoolSettings
 
 TICK_INTERVAL_S = 0.1
-MAX_TICK_GAP_S = 0.35
+MAX_TICK_DELAY_S = 0.25
 
 WorkerMessage = MicrobatchResult | PrefixReport | FenceReport | SequenceLog
 
@@ -341,11 +341,11 @@ class PipelineController:
         self._transitions.activate_plan(now_s, unix_time_s)
         self._dispatcher.advance_microbatches(now_s)
 
-    def handle_tick(self, now_s: float) -> None:
-        """Call this every `TICK_INTERVAL_S`."""
-        gap_s, self._last_tick_s = now_s - self._last_tick_s, now_s
-        if gap_s > MAX_TICK_GAP_S:
-            self.members.extend_deadlines(now_s, gap_s - TICK_INTERVAL_S)
+    def handle_tick(self, now_s: float, interval_s: float = TICK_INTERVAL_S) -> None:
+        """This tick was due `interval_s` after the previous one."""
+        delay_s, self._last_tick_s = now_s - self._last_tick_s - interval_s, now_s
+        if delay_s > MAX_TICK_DELAY_S:
+            self.members.extend_deadlines(now_s, delay_s)
             self._failures.reset_stall_deadlines(now_s)
         if self.phase is Phase.STARTING:
             if not self._takeover.request_log(now_s, len(self._member_names)):

@@ -36,7 +36,7 @@ class SequenceLogWriter:
         """
         admitted = self._scheduler.admitted
         changed = self._scheduler.take_changed_sequences()
-        token_count = sum(len(s.output_token_ids) for s in admitted.values())
+        token_count = sum(map(len, map(attrgetter("output_token_ids"), admitted.values())))
         if token_count > MAX_LOG_TOKEN_COUNT:
             self._copies = {}  # the copies go stale, so a new leader replays more
             return []
