@@ -8,6 +8,10 @@ class LayerpoolError(Exception):
 class PoolUnavailableError(LayerpoolError):
     """No pipeline can take a new request."""
 
+    def __init__(self, message: str, end_unix_time_s: float | None = None) -> None:
+        super().__init__(message)
+        self.end_unix_time_s = end_unix_time_s  # of the outage, if a schedule determines it
+
 
 class PoolOverloadedError(LayerpoolError):
     """The queue is full, for all API keys or for this one."""

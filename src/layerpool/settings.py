@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -17,7 +18,7 @@ DEFAULT_WORKER_PORT = 7410
 
 StandbyMode = Literal["warm", "weights", "off"]
 CutoverMode = Literal["reroute", "barrier", "revoke"]
-PauseReason = Literal["owner", "schedule", "shutdown"]
+PauseReason = Literal["owner", "in_use", "schedule", "shutdown"]
 
 
 class Address(NamedTuple):
@@ -75,3 +76,5 @@ class WorkerLimits:
     is_paused: bool = False  # hand all layers to other nodes
     pause_reason: PauseReason = "owner"
     pause_timeout_s: float = DEFAULT_PAUSE_TIMEOUT_S  # then stop computing, even with layers left
+    pause_end_unix_time_s: float | None = None  # of the schedule's pause, unless the owner's lasts
+    network_bytes_per_s: float = math.inf  # in each direction

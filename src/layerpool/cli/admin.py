@@ -1,7 +1,8 @@
-"""Commands that operate a running pool: status, drain, remove and key."""
+"""Commands that operate a running pool: status, drain, remove, pool-limits and key."""
 
 import json
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, Any
 from urllib.parse import quote
 
 import msgspec
@@ -15,10 +16,13 @@ from layerpool.cli.access import (
     find_pool,
 )
 from layerpool.cli.keys import key_app
-from layerpool.configuration import check_utf8_text
+from layerpool.configuration import check_utf8_text, read_toml
+from layerpool.desktop.pool_limits import PoolLimits
+from layerpool.errors import LayerpoolError
 
 CONDITIONS = {
     "owner": "its owner runs `layerpool resume`",
+    "in_use": "its desktop is idle",
     "schedule": "its scheduled pause ends",
     "unreachable": "it connects",
     "excluded": "its exclusion ends",
@@ -99,8 +103,34 @@ def remove_node(
     )
 
 
+def _format_toml_keys(table: dict[str, Any]) -> str:
+    return "\n".join(f"{key} = {json.dumps(value)}" for key, value in table.items())
+
+
+def limit_pool(
+    path: Annotated[
+        Path | None,
+        typer.Argument(metavar="[FILE]", help="TOML file that replaces all limits of the pool."),
+    ] = None,
+    reset: Annotated[bool, typer.Option("--reset", help="Remove all limits of the pool.")] = False,
+    urls: UrlOption = None,
+    key: AdminKeyOption = None,
+    cluster: ClusterOption = None,
+) -> None:
+    """Set the caps and the schedule of all desktops, and print them in the format of FILE."""
+    if path and reset:
+        raise LayerpoolError("pass either FILE or --reset")
+    body = msgspec.to_builtins(read_toml(path, PoolLimits)) if path else {} if reset else None
+    pool = find_pool(urls, key, cluster)
+    limits = pool.send_request("GET" if body is None else "PUT", "/admin/limits", body)
+    windows = [f"[[schedule]]\n{_format_toml_keys(w)}" for w in limits.pop("schedule", ())]
+    paragraphs = filter(None, [_format_toml_keys(limits), *windows])
+    typer.echo("\n\n".join(paragraphs) or "# The pool has no limits.")
+
+
 def register_commands(app: typer.Typer) -> None:
     app.command("status")(show_status)
     app.command("drain")(drain_node)
     app.command("remove")(remove_node)
+    app.command("pool-limits")(limit_pool)
     app.add_typer(key_app, name="key")

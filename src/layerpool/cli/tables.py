@@ -28,6 +28,7 @@ PIPE_WIDTH = 200
 DRAIN_REASON_TEXTS: dict[DrainReason, str] = {
     "administrator": "by an administrator",
     "owner": "paused by its owner",
+    "in_use": "paused while in use",
     "schedule": "paused by its schedule",
     "shutdown": "shut down",
 }

@@ -5,7 +5,7 @@ from typing import Annotated, Any
 
 import typer
 
-from layerpool.desktop.config import BYTES_PER_GB, WorkerConfig, load_worker_config
+from layerpool.desktop.config import BYTES_PER_GB, BYTES_PER_MBIT, WorkerConfig, load_worker_config
 from layerpool.desktop.overrides import read_or_recover_overrides, update_overrides
 from layerpool.errors import LayerpoolError
 from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S
@@ -27,6 +27,7 @@ DiskOption = Annotated[
 CpuFractionOption = Annotated[
     float | None, typer.Option(help="Share of time in which the threads compute.", show_default="1")
 ]
+NetworkOption = Annotated[float | None, typer.Option(help="Cap on the rate in each direction.")]
 
 
 def load_config_from_parameters(parameters: dict[str, Any]) -> WorkerConfig:
@@ -73,11 +74,22 @@ def run_worker(
     ] = None,
     disk_gb: DiskOption = None,
     cpu_fraction: CpuFractionOption = None,
+    network_mbit_s: NetworkOption = None,
     threads: Annotated[
         int | None, typer.Option(help="Compute threads.", show_default="half of the cores")
     ] = None,
     nice: Annotated[
         int | None, typer.Option(help="Niceness, 0 (normal priority) to 19.", show_default="10")
+    ] = None,
+    pause_while_in_use: Annotated[
+        bool | None,
+        typer.Option(
+            "--pause-while-in-use/--no-pause-while-in-use",
+            help="Pause while someone is at the desktop.",
+        ),
+    ] = None,
+    idle_timeout_s: Annotated[
+        float | None, typer.Option(help="Idle time that ends that pause.", show_default="300")
     ] = None,
     keep_awake: Annotated[
         bool | None,
@@ -142,18 +154,19 @@ def limit_worker(
     memory_gb: Annotated[float | None, typer.Option(help="Memory cap.")] = None,
     disk_gb: Annotated[float | None, typer.Option(help="Cap on cached layers.")] = None,
     cpu_fraction: Annotated[float | None, typer.Option(help="Share of time computing.")] = None,
+    network_mbit_s: NetworkOption = None,
     reset: Annotated[bool, typer.Option("--reset", help="Restore the configured caps.")] = False,
 ) -> None:
     """Override the caps of this desktop's worker, and print the overrides."""
     path = _find_data_directory(config_path, data_directory)
     # Validates the values with the rules of the configuration file.
-    load_worker_config(
-        None, {"memory_gb": memory_gb, "disk_gb": disk_gb, "cpu_fraction": cpu_fraction}
-    )
+    options = {"memory_gb": memory_gb, "disk_gb": disk_gb, "cpu_fraction": cpu_fraction}
+    load_worker_config(None, {**options, "network_mbit_s": network_mbit_s})
     values = {
         "memory_bytes": None if memory_gb is None else round(memory_gb * BYTES_PER_GB),
         "disk_bytes": None if disk_gb is None else round(disk_gb * BYTES_PER_GB),
         "cpu_fraction": cpu_fraction,
+        "network_bytes_per_s": network_mbit_s and round(network_mbit_s * BYTES_PER_MBIT),
     }
     if changes := {key: value for key, value in values.items() if reset or value is not None}:
         update_overrides(path, **changes)
@@ -162,6 +175,7 @@ def limit_worker(
         ("memory_gb", overrides.memory_bytes, BYTES_PER_GB),
         ("disk_gb", overrides.disk_bytes, BYTES_PER_GB),
         ("cpu_fraction", overrides.cpu_fraction, 1),
+        ("network_mbit_s", overrides.network_bytes_per_s, BYTES_PER_MBIT),
     ):
         typer.echo(f"{key}: " + ("as configured" if value is None else f"{value / unit:g}"))
     typer.echo(f"paused: {'yes' if overrides.is_paused else 'no'}")

@@ -166,8 +166,16 @@ async def _serve_model(
             addresses.add_discovered_address(address)
             worker.add_coordinator_address(address)
 
+    def apply_pool_limits(content: bytes) -> None:
+        """At once, so that a worker that connects during a pause is offered no layers."""
+        sampler.set_pool_limits(content)
+        if not shutdown.requested.is_set():
+            worker.set_limits(sampler.measure_limits())
+
+    worker.on_pool_limits = apply_pool_limits
     async with run_in_background(
         worker.run(),
+        sampler.monitor_desktop(),
         credentials.renew_forever(),
         _discover_coordinators(config, credentials.pool_id, add_address),
         _resolve_name_conflict(config, worker, settings.name, addresses),

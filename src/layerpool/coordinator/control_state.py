@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from layerpool.protocol.messages import StoredPoolLimits
 from layerpool.protocol.plans import PoolLayout
 from layerpool.protocol.switches import SwitchMap
 from layerpool.settings import Address
@@ -17,6 +18,7 @@ CONTROL_PREFIX = "control/"
 LAYOUT_KEY = "control/layout"
 SWITCH_MAP_KEY = "control/switches"
 REBALANCING_DISABLED_KEY = "control/rebalancing-disabled"
+POOL_LIMITS_KEY = "control/limits"
 COORDINATOR_PREFIX = "control/coordinators/"
 LEADER_PREFIX = "control/leaders/"
 LEDGER_KEY = "control/ledger"
@@ -60,6 +62,7 @@ class ControlState:
     leaders: dict[int, tuple[str, int]] = field(default_factory=dict)  # claim and its revision
     ledger: tuple[str, int] | None = None  # the claim of the request ledger, and its revision
     drained_nodes: set[str] = field(default_factory=set)
+    pool_limits: StoredPoolLimits = field(default_factory=StoredPoolLimits)
 
     def assign_leaders(self, eligible_coordinators: list[str]) -> dict[int, str]:
         """Give each leaderless pipeline to the eligible coordinator that leads the fewest."""
@@ -84,6 +87,8 @@ def decode_control_state(entries: Mapping[str, Entry]) -> ControlState:
             state.layout_revision = entry.revision
         elif key == SWITCH_MAP_KEY:
             state.switch_map = msgspec.json.decode(entry.value, type=SwitchMap)
+        elif key == POOL_LIMITS_KEY:
+            state.pool_limits = StoredPoolLimits(entry.revision, entry.value)
         elif key == LEDGER_KEY:
             state.ledger = entry.value.decode(), entry.revision
         elif key == REBALANCING_DISABLED_KEY:

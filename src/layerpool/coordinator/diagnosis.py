@@ -3,13 +3,24 @@
 from __future__ import annotations
 
 import math
+import time
+from bisect import bisect_left
 from collections.abc import Collection, Iterator
+
+from msgspec.structs import replace
 
 from layerpool.coordinator.name_conflicts import CLONE_REMEDY
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.memory import find_retained_owners
 from layerpool.planner.packing import can_hold_model, count_missing_bytes
-from layerpool.protocol.status import Diagnosis, NodeState, NodeStatus, PipelineState, format_layers
+from layerpool.protocol.status import (
+    Diagnosis,
+    DrainReason,
+    NodeState,
+    NodeStatus,
+    PipelineState,
+    format_layers,
+)
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
 MAX_LISTED_NODE_COUNT = 3
@@ -27,6 +38,16 @@ WEIGHTS_REMEDY = (
 LINK_REMEDY = (
     "Open the worker's port in its firewall, and check its advertise_host and its network."
 )
+DRAIN_REMEDIES: dict[DrainReason, str] = {
+    "administrator": "`layerpool drain NODE --undo` ends an administrator's drain.",
+    "owner": "`layerpool resume` on the desktop ends its owner's pause.",
+    "in_use": "A desktop that is in use returns once it has been idle for its idle_timeout_s.",
+    "schedule": "A schedule is in `layerpool pool-limits`, or in the worker's file.",
+}
+DASHBOARD_DRAIN_REMEDIES: dict[DrainReason, str] = {
+    **DRAIN_REMEDIES,
+    "administrator": "“Put back” ends an administrator's drain.",
+}
 NO_LEADER = Diagnosis(
     "no_leader",
     "This coordinator reaches no pipeline's leader.",
@@ -57,7 +78,8 @@ def diagnose_outage(
     usable = [node for node in workers if node.state in USABLE_STATES]
     is_memory_known = all(node.memory_limit_bytes for node in usable)  # not for a starting worker
     if is_memory_known and (missing_bytes := count_missing_memory(manifest, usable)):
-        return _diagnose_shortage(workers, isolated_names, bool(usable), missing_bytes)
+        shortage = _diagnose_shortage(workers, isolated_names, bool(usable), missing_bytes)
+        return _add_scheduled_end(manifest, workers, shortage)
     # A leader counts only the decode route's layers of a drained worker, unlike `owned_layers`.
     staying = [node for node in usable if not has_pending_drain(node)]
     is_short = set(pipeline_states) == {"insufficient_memory"} and staying != usable
@@ -142,6 +164,37 @@ def _diagnose_shortage(
     return Diagnosis(causes[0].cause, " ".join(messages), remedy, missing_bytes, dashboard_remedy)
 
 
+def _add_scheduled_end(
+    manifest: ModelManifest, workers: list[NodeStatus], outage: Diagnosis
+) -> Diagnosis:
+    """Add the first time at which the workers whose scheduled pause has ended hold the model."""
+    staying = [x for x in workers if x.state in USABLE_STATES and not x.pause_end_unix_time_s]
+    returning = [
+        (node.pause_end_unix_time_s, node)
+        for node in workers
+        if node.pause_end_unix_time_s and node.state in ("draining", "drained")
+        if "administrator" not in node.drain_reasons
+    ]
+
+    def can_serve_at(time_s: float) -> bool:
+        return can_nodes_serve(manifest, staying + [x for end_s, x in returning if end_s <= time_s])
+
+    times_s = sorted({end_s for end_s, _ in returning})
+    if (index := bisect_left(times_s, True, key=can_serve_at)) == len(times_s):
+        return outage
+    text = time.strftime("%Y-%m-%d %H:%M %Z", time.localtime(times_s[index]))
+    message = f"Service returns at {text}, when a scheduled pause ends. {outage.message}"
+    return replace(outage, message=message, end_unix_time_s=times_s[index])
+
+
+def _describe_drain_remedies(nodes: list[NodeStatus], remedies: dict[DrainReason, str]) -> str:
+    reasons = {reason for node in nodes for reason in node.drain_reasons}
+    texts = [text for reason, text in remedies.items() if reason in reasons]
+    if "shutdown" in reasons or any(map(is_switched_off, nodes)):
+        texts.append("Start those that are off.")
+    return " ".join(texts)
+
+
 def _diagnose_absences(
     nodes: list[NodeStatus], isolated_names: Collection[str]
 ) -> Iterator[Diagnosis]:
@@ -186,10 +239,8 @@ def _diagnose_absences(
         yield Diagnosis(
             "workers_drained",
             f"Drained or paused: {_join_items(items, ', ')}.",
-            "`layerpool drain NODE --undo` ends an administrator's drain, and `layerpool resume` "
-            "on the desktop ends its owner's pause. Start those that are off.",
-            dashboard_remedy="“Put back” ends an administrator's drain, and `layerpool resume` on "
-            "the desktop ends its owner's pause. Start those that are off.",
+            _describe_drain_remedies(drained, DRAIN_REMEDIES),
+            dashboard_remedy=_describe_drain_remedies(drained, DASHBOARD_DRAIN_REMEDIES),
         )
 
 

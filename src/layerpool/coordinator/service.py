@@ -11,6 +11,7 @@ from layerpool.coordinator.control_state import (
     CONTROL_PREFIX,
     COORDINATOR_PREFIX,
     DRAINED_PREFIX,
+    POOL_LIMITS_KEY,
     REBALANCING_DISABLED_KEY,
     ControlState,
     decode_control_state,
@@ -36,6 +37,7 @@ from layerpool.coordinator.switch_status import add_switches
 from layerpool.coordinator.switch_survey import SwitchSurveyor
 from layerpool.coordinator.witnesses import WitnessService
 from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
+from layerpool.desktop.pool_limits import PoolLimits, decode_pool_limits, encode_pool_limits
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import (
     NodeConnectedError,
@@ -223,7 +225,9 @@ class Coordinator:
                 raise PoolUnavailableError(f"{error}; {explanation}") from None
             raise
         except PoolUnavailableError as error:
-            raise PoolUnavailableError(str(self._describe_pool_for_refusal()[1] or error)) from None
+            outage = self._describe_pool_for_refusal()[1]
+            end_s = outage.end_unix_time_s if outage else None
+            raise PoolUnavailableError(str(outage or error), end_s) from None
 
     def explain_absent_memory(self) -> str | None:
         for node in self._describe_pool_for_refusal()[0]:
@@ -361,6 +365,13 @@ class Coordinator:
 
     async def set_rebalancing(self, is_enabled: bool) -> None:
         await self._set_flag(REBALANCING_DISABLED_KEY, not is_enabled)
+
+    async def get_pool_limits(self) -> PoolLimits:
+        entry = await self._store.get(POOL_LIMITS_KEY)
+        return decode_pool_limits(entry.value if entry else b"")
+
+    async def set_pool_limits(self, limits: PoolLimits) -> None:
+        await self._store.commit({POOL_LIMITS_KEY: encode_pool_limits(limits)})
 
     async def _set_flag(self, key: str, is_set: bool) -> None:
         await self._store.commit({key: b"1"} if is_set else {}, [] if is_set else [key])
@@ -518,6 +529,7 @@ class Coordinator:
         self._pipeline_ids = state.layout.get_pipeline_ids()
         self._directory.drained_nodes = state.drained_nodes
         self._workers.switch_map = state.switch_map
+        self._workers.announce_pool_limits(state.pool_limits)
         self._peers.update_peers(state.coordinators, state.registration_revisions)
         self._ledger_host.apply_control_state(state)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})

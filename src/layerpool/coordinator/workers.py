@@ -24,6 +24,7 @@ from layerpool.protocol.messages import (
     Registration,
     ReportInterval,
     RevokedCertificates,
+    StoredPoolLimits,
     WeightSources,
     Welcome,
     WitnessReport,
@@ -127,6 +128,10 @@ class WorkerRegistry:
     def announce_revoked_certificates(self, certificates: RevokedCertificates) -> None:
         if certificates != self._coordinator_list.revoked_certificates:
             self._broadcast_list(replace(self._coordinator_list, revoked_certificates=certificates))
+
+    def announce_pool_limits(self, limits: StoredPoolLimits) -> None:
+        if limits != self._coordinator_list.pool_limits:
+            self._broadcast_list(replace(self._coordinator_list, pool_limits=limits))
 
     def _broadcast_list(self, coordinator_list: CoordinatorList) -> None:
         self._coordinator_list = coordinator_list

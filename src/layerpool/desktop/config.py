@@ -1,5 +1,6 @@
 """The worker's configuration file. Command-line options use the same names."""
 
+import math
 import os
 import re
 import shutil
@@ -18,11 +19,18 @@ from layerpool.configuration import (
     load_config,
 )
 from layerpool.desktop.cgroups import read_cpu_quota
-from layerpool.desktop.schedule import CpuFraction, Gigabytes, MemoryGigabytes, ScheduleWindow
+from layerpool.desktop.schedule import (
+    CpuFraction,
+    Gigabytes,
+    MegabitsPerSecond,
+    MemoryGigabytes,
+    ScheduleWindow,
+)
 from layerpool.security.interface import Role
 from layerpool.settings import DEFAULT_WORKER_PORT, WorkerLimits
 
 BYTES_PER_GB = 10**9
+BYTES_PER_MBIT = 125_000
 DEFAULT_RESOURCE_SHARE = 0.5  # of memory, free disk space and physical cores
 DEFAULT_RESERVED_MEMORY_SHARE = 0.1
 MAX_DEFAULT_RESERVED_MEMORY_BYTES = 4 * BYTES_PER_GB
@@ -66,8 +74,14 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reserved_memory_gb: Gigabytes | None = None
     disk_gb: Gigabytes | None = None
     cpu_fraction: CpuFraction = 1.0
+    network_mbit_s: MegabitsPerSecond | None = None
     threads: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     nice: Annotated[int, msgspec.Meta(ge=0, le=19)] = 10
+    # Gains: whoever works at the desktop has all of its CPU, memory and network. Off because an
+    # office's pool would have no worker by day. Turn it on where the pool serves only the night, or
+    # for a user who notices the worker. See journal/yielding.md.
+    pause_while_in_use: bool = False
+    idle_timeout_s: Annotated[float, msgspec.Meta(ge=1, le=86400)] = 300.0
     # Gains: a serving desktop does not suspend, which the pool would handle as a crash. Off because
     # it overrides the user's power settings. Turn it on where desktops sleep when idle.
     # See journal/desktop-limits.md.
@@ -114,7 +128,12 @@ def get_configured_caps(config: WorkerConfig) -> WorkerLimits:
         disk_bytes = (free_bytes + cached_bytes) * DEFAULT_RESOURCE_SHARE
     else:
         disk_bytes = config.disk_gb * BYTES_PER_GB
-    return WorkerLimits(round(memory_bytes), round(disk_bytes), config.cpu_fraction)
+    return WorkerLimits(
+        round(memory_bytes),
+        round(disk_bytes),
+        config.cpu_fraction,
+        network_bytes_per_s=(config.network_mbit_s or math.inf) * BYTES_PER_MBIT,
+    )
 
 
 def get_reserved_memory_bytes(config: WorkerConfig) -> int:

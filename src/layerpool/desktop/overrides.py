@@ -33,6 +33,8 @@ class Overrides(msgspec.Struct, frozen=True):
     cpu_fraction: CpuFraction | None = None
     is_paused: bool = False
     format_version: Literal[1] = 1
+    # Last, because a marker's name lists the fields in order.
+    network_bytes_per_s: Annotated[int, msgspec.Meta(gt=0)] | None = None
 
 
 def read_overrides(data_directory: Path) -> Overrides:

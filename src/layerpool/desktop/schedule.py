@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Iterable, Iterator
 from datetime import datetime, time, timedelta
 from typing import Annotated, Literal, get_args
 
@@ -12,6 +13,7 @@ from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 Gigabytes = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 MemoryGigabytes = Annotated[float, msgspec.Meta(ge=RUNTIME_ALLOWANCE_BYTES / 1e9, le=1e6)]
 CpuFraction = Annotated[float, msgspec.Meta(gt=0, le=1)]
+MegabitsPerSecond = Annotated[float, msgspec.Meta(ge=1, le=1e6)]
 Day = Literal["mon", "tue", "wed", "thu", "fri", "sat", "sun"]
 
 DAYS: tuple[Day, ...] = get_args(Day)
@@ -31,7 +33,7 @@ def _compute_unix_time_s(local_time: datetime) -> float:
     return local_time.timestamp()
 
 
-class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Starts on each of `days`. If `end` is before `start`, it ends on the next day."""
 
     start: str
@@ -40,19 +42,30 @@ class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     paused: bool = False
     memory_gb: MemoryGigabytes | None = None
     cpu_fraction: CpuFraction | None = None
+    network_mbit_s: MegabitsPerSecond | None = None
 
     def __post_init__(self) -> None:
         if _parse_time("start", self.start) == _parse_time("end", self.end):
             raise ValueError("`start` equals `end`; a whole day is 00:00 to 24:00")
-        if not self.paused and self.memory_gb is None and self.cpu_fraction is None:
-            raise ValueError("the window sets none of `paused`, `memory_gb` and `cpu_fraction`")
+        if not (self.paused or self.memory_gb or self.cpu_fraction or self.network_mbit_s):
+            raise ValueError(
+                "the window sets none of `paused`, `memory_gb`, `cpu_fraction` and `network_mbit_s`"
+            )
 
     def is_active(self, local_time: datetime, lead_s: float = 0.0) -> bool:
         """Whether `local_time` is in the window, or at most `lead_s` (a day at most) before it."""
         return self.compute_start_delay_s(local_time) <= lead_s
 
     def compute_start_delay_s(self, local_time: datetime) -> float:
-        """Return 0 inside the window, and infinity unless it starts today or tomorrow.
+        """Return 0 inside the window, and infinity unless it starts today or tomorrow."""
+        now_s = local_time.timestamp()
+        start_s, _ = next(self.list_intervals_s(local_time, day_count=1), (math.inf, math.inf))
+        return max(start_s - now_s, 0.0)
+
+    def list_intervals_s(
+        self, local_time: datetime, day_count: int
+    ) -> Iterator[tuple[float, float]]:
+        """Yield the Unix times of the occurrences that have not ended, up to `day_count` ahead.
 
         In an hour that repeats, a window starts at the first occurrence and ends at the second.
         """
@@ -62,10 +75,25 @@ class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             end_offset += timedelta(days=1)
         today = datetime.combine(local_time.date(), time())
         now_s = local_time.timestamp()
-        for midnight in (today + timedelta(days=day_offset) for day_offset in (-1, 0, 1)):
+        for midnight in (today + timedelta(days=offset) for offset in range(-1, day_count + 1)):
             if DAYS[midnight.weekday()] in self.days:
                 start_s = _compute_unix_time_s(midnight + start_offset)
                 end_s = _compute_unix_time_s((midnight + end_offset).replace(fold=1))
                 if max(start_s, now_s) < end_s:
-                    return max(start_s - now_s, 0.0)
-        return math.inf
+                    yield start_s, end_s
+
+
+def compute_pause_end_s(
+    schedule: Iterable[ScheduleWindow], local_time: datetime, lead_s: float
+) -> float | None:
+    """Return the Unix time at which the present pause ends; None without a pause, or an end.
+
+    A window that starts within `lead_s` of another one's end continues its pause.
+    """
+    windows = (window for window in schedule if window.paused)
+    intervals_s = (i for window in windows for i in window.list_intervals_s(local_time, 9))
+    now_s = pause_end_s = local_time.timestamp()
+    for start_s, end_s in sorted(intervals_s):
+        if start_s - lead_s <= pause_end_s:
+            pause_end_s = max(pause_end_s, end_s)
+    return pause_end_s if 0 < pause_end_s - now_s < timedelta(days=8).total_seconds() else None

@@ -64,15 +64,13 @@ async def apply_limits_until_shutdown(
     keep_awake: bool,
 ) -> None:
     inhibitor = SleepInhibitor()
-    applied_limits = None
+    logged_text = ""
     try:
         while not shutdown.requested.is_set():
             limits = await poll_limits()
-            if limits != applied_limits:
-                if not applied_limits or format_limits(limits) != format_limits(applied_limits):
-                    logger.info("limits: %s", format_limits(limits))
-                worker.set_limits(limits)
-                applied_limits = limits
+            if format_limits(limits) != logged_text:
+                logger.info("limits: %s", logged_text := format_limits(limits))
+            worker.set_limits(limits)
             inhibitor.set_active(keep_awake and worker.owns_layers and worker.is_busy)
             with suppress(TimeoutError):
                 await asyncio.wait_for(shutdown.requested.wait(), SAMPLE_INTERVAL_S)

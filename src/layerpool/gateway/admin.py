@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
+from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.backend import PoolBackend
@@ -74,6 +75,8 @@ class AdminApi:
             web.delete("/admin/nodes/{name}", self._remove_node),
             web.get("/admin/join", self._get_join_command),
             web.post("/admin/rebalancing", self._set_rebalancing),
+            web.get("/admin/limits", self._get_pool_limits),
+            web.put("/admin/limits", self._set_pool_limits),
             web.post("/admin/probe", self._probe_model),
             web.post("/admin/keys", self._create_key),
             web.get("/admin/keys", self._list_keys),
@@ -140,6 +143,14 @@ class AdminApi:
         body = await read_struct(request, _RebalancingBody)
         await self._backend.set_rebalancing(body.enabled)
         return create_json_response(body)
+
+    async def _get_pool_limits(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._backend.get_pool_limits())
+
+    async def _set_pool_limits(self, request: web.Request) -> web.Response:
+        limits = await read_struct(request, PoolLimits)
+        await self._backend.set_pool_limits(limits)
+        return create_json_response(limits)
 
     async def _probe_model(self, request: web.Request) -> web.Response:
         manifest = await read_struct(request, ModelManifest)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import Protocol
 
+from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.service import LedgerService
 from layerpool.models.interface import ModelManifest, TokenLogprobs
@@ -111,5 +112,9 @@ class PoolBackend(Protocol):
 
     async def remove_node(self, node: str) -> None:
         """Forget a node and its drain. Raise `UnknownNodeError` or `NodeConnectedError`."""
+
+    async def get_pool_limits(self) -> PoolLimits: ...
+
+    async def set_pool_limits(self, limits: PoolLimits) -> None: ...
 
     async def set_rebalancing(self, is_enabled: bool) -> None: ...

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import re
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
@@ -10,6 +11,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from layerpool.environment import get_unix_time_s
 from layerpool.errors import (
     LayerpoolError,
     NodeConnectedError,
@@ -91,7 +93,11 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         return _create_error_response(error)
     except LayerpoolError as error:
         status, code = _STATUS_AND_CODE.get(type(error), (400, "invalid_request"))
-        return _create_error_response(ApiError(status, code, str(error)))
+        response = _create_error_response(ApiError(status, code, str(error)))
+        if isinstance(error, PoolUnavailableError) and error.end_unix_time_s:
+            delay_s = math.ceil(error.end_unix_time_s - get_unix_time_s())
+            response.headers["Retry-After"] = str(max(delay_s, RETRY_AFTER_S))
+        return response
     except web.HTTPClientError as error:
         message = f"{request.method} {request.path}: {error.reason}"
         code = error.reason.lower().replace(" ", "_")

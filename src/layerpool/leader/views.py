@@ -136,7 +136,7 @@ class ViewTable:
         return {
             name: rate
             if rate * SLOW_LINK_RATIO < self._typical_link_rate
-            else self._typical_link_rate
+            else min(self._typical_link_rate, healthy[name].report.network_cap_bytes_per_s)
             for name, rate in rates.items()
         }
 

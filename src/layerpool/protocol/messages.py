@@ -125,10 +125,16 @@ class RevokedCertificates(Record, frozen=True):
         return token_count is not None and token_id not in self.token_ids[token_count:]
 
 
+class StoredPoolLimits(Record, frozen=True):
+    revision: int = 0  # in the store; 0 if no limits were ever set
+    content: bytes = b""  # for `decode_pool_limits`
+
+
 class CoordinatorList(Message, frozen=True):
     addresses: list[Address]
     revoked_certificates: RevokedCertificates = RevokedCertificates()
     signed_peer_list: bytes = b""  # a worker keeps the last one that is not empty
+    pool_limits: StoredPoolLimits | None = None  # None until the coordinator has read the store
 
 
 class TrustedCache(Record, frozen=True):
@@ -388,6 +394,8 @@ class WorkerReport(Message, frozen=True):
     is_link_full: bool = False
     # By peer: the payload that it receives. Empty unless its pipeline has a known switch.
     received_bytes_per_s: dict[str, float] = msgspec.field(default_factory=dict)
+    network_cap_bytes_per_s: float = math.inf
+    pause_end_delay_s: float | None = None  # until its scheduled pause ends
 
     @property
     def has_hung_job(self) -> bool:

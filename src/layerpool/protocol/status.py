@@ -20,7 +20,7 @@ NodeState = Literal[
     "unreachable",  # sends no heartbeats; listed until an administrator removes it
     "origin",  # only serves weights
 ]
-DrainReason = Literal["administrator", "owner", "schedule", "shutdown"]
+DrainReason = Literal["administrator", "owner", "in_use", "schedule", "shutdown"]
 PipelineState = Literal["serving", "loading", "insufficient_memory", "unavailable"]
 """`unavailable`: memory is short because workers are unreachable, drained or excluded."""
 DiagnosisCause = Literal[
@@ -61,6 +61,7 @@ class Diagnosis(msgspec.Struct, frozen=True):
     remedy: str  # what an administrator can do
     missing_memory_bytes: int = 0
     dashboard_remedy: str = ""  # set if `remedy` names commands for which the page has buttons
+    end_unix_time_s: float | None = None  # of an outage that ends with scheduled pauses
 
     def __str__(self) -> str:
         return f"{self.message} {self.remedy}"
@@ -124,6 +125,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     switch: str = ""  # the worker's `--switch` label, or else its inferred group; empty: unknown
     clone_hosts: list[str] = []  # of refused workers that have its credentials
     version: str = ""  # of layerpool, at its last connection; empty: unknown
+    pause_end_unix_time_s: float | None = None  # of its scheduled pause, while it is connected
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):

@@ -4,18 +4,21 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import socket
 import struct
 import sys
 from collections.abc import Sequence
 from typing import NamedTuple, TypeVar
 
+from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import Message, Refusal
 from layerpool.security.interface import PeerIdentity
 from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_header, encode_frame
 from layerpool.transport.link import Link
+from layerpool.transport.rate_limit import DelayedFrames
 from layerpool.transport.tasks import align_delay_s
 
 MIN_FREEZE_DURATION_S = 3.0
@@ -77,6 +80,8 @@ class Connection:
         self._link = link
         self._reader = reader
         self._transport = transport
+        self._delayed_frames = DelayedFrames(transport)
+        self._read_delay_end_s = 0.0  # of the last frame's slot under the link's cap; else 0
         self._has_sent = False
         self._undelivered_bytes = 0
         self._acknowledged_bytes_at_loss: int | None = None
@@ -96,7 +101,9 @@ class Connection:
 
     @property
     def unsent_bytes(self) -> int:
-        return 0 if self.is_closed else self._transport.get_write_buffer_size()
+        if self.is_closed:
+            return 0
+        return self._transport.get_write_buffer_size() + self._delayed_frames.size_bytes
 
     @property
     def is_peer_host_responsive(self) -> bool:
@@ -140,11 +147,21 @@ class Connection:
         if self.unsent_bytes > MAX_SEND_BUFFER_BYTES:
             self.close()
         if not self.is_closed:
-            self._has_sent = True
             if self._undelivered_bytes > MAX_UNRECORDED_BYTES:
                 self.record_delivery()
             self._undelivered_bytes += sum(map(len, payloads))
-            self._transport.writelines(encode_frame(message, payloads))
+            self._write_frame(encode_frame(message, payloads))
+
+    def _write_frame(self, parts: list[Buffer]) -> None:
+        """A frame without a payload, such as a heartbeat, waits only for its own connection."""
+        cap, start_s = self._link.egress_cap, -math.inf
+        if cap.bytes_per_s < math.inf and any(map(len, parts[1:])):
+            start_s = cap.reserve_slot(sum(map(len, parts)))
+        if self._delayed_frames.size_bytes or (start_s > -math.inf and start_s > get_time_s()):
+            self._delayed_frames.add_frame(start_s, b"".join(parts))
+        else:
+            self._has_sent = True
+            self._transport.writelines(parts)
 
     def set_pacing_rate(self, bytes_per_s: float) -> None:
         """Have the kernel space this connection's packets."""
@@ -177,9 +194,15 @@ class Connection:
                 tcp_socket.setsockopt(level, option, value)
 
     async def receive(self) -> tuple[Message, Buffer]:
+        if self._read_delay_end_s:  # before the read, so that a cancellation loses no frame
+            await asyncio.sleep(self._read_delay_end_s - get_time_s())
+            self._read_delay_end_s = 0.0
         if (frame := await self._reader.read_frame()) is None:
             raise EOFError(f"connection with {self.peer.name!r} closed")
         header, payload = frame
+        if (cap := self._link.ingress_cap).bytes_per_s < math.inf and len(payload):
+            cap.reserve_slot(len(header) + len(payload))
+            self._read_delay_end_s = cap.end_s
         self._link.received_bytes += len(payload)
         self._link.uplink.received_bytes[self.peer.name] += len(payload)
         message = decode_header(header)

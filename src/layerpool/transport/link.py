@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from layerpool.environment import get_time_s
 from layerpool.protocol.messages import TrafficClass
+from layerpool.transport.rate_limit import RateLimit
 from layerpool.transport.uplink import UplinkPacer
 
 RATE_SHARES = {
@@ -222,6 +223,7 @@ class Link:
         self.ingress = LinkScheduler(lambda: self.is_cpu_limited(), self._is_ingress_full)
         self.egress = LinkScheduler(lambda: self.is_cpu_limited())
         self.uplink = UplinkPacer()
+        self.ingress_cap, self.egress_cap = RateLimit(), RateLimit()
         self.sent_bytes = 0  # of payloads, on all connections
         self.received_bytes = 0
         self.round_trip_s = 0.0  # typical, to other workers
@@ -264,6 +266,12 @@ class Link:
             scheduler.shares = shares | QUEUEING_RATE_SHARES if allows_queueing else shares
             scheduler.credit_s = MAX_DEBT_S if allows_queueing else CHUNK_DURATION_S
 
+    def set_rate_cap(self, bytes_per_s: float) -> None:
+        """Limit all frames with a payload, in each direction."""
+        if bytes_per_s != self.egress_cap.bytes_per_s:
+            self.ingress_cap, self.egress_cap = RateLimit(bytes_per_s), RateLimit(bytes_per_s)
+            self._update_rate()
+
     def record_late_frame(self) -> None:
         """Some link on a path is full, possibly an uplink that the pool does not know."""
         self.needs_check.set()
@@ -282,7 +290,7 @@ class Link:
         if MAX_RATE_CORRECTION * self._measured_bytes_per_s < rate:
             rate = self._measured_bytes_per_s
         rate = min(max(rate, self._carried_bytes_per_s), MAX_RATE_CORRECTION * rate)
-        self.ingress.bytes_per_s = self.egress.bytes_per_s = rate
+        self.ingress.bytes_per_s = self.egress.bytes_per_s = min(rate, self.egress_cap.bytes_per_s)
 
     def _is_ingress_full(self) -> bool:
         """Return False while a queue is allowed, or the link's rate is not measured."""

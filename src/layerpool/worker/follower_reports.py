@@ -40,7 +40,7 @@ def _summarize_report(report: Message) -> object:
         report.probe is None,
         report.memory_limit_bytes,
         bool(report.owned_layers),
-        report.is_paused,
+        report.is_paused and (report.pause_reason, report.pause_end_delay_s is None),
         report.is_stopped,
         report.error,
     )

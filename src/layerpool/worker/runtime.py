@@ -8,7 +8,7 @@ import sys
 from collections.abc import Awaitable, Callable
 from itertools import pairwise
 
-from layerpool.environment import get_process_time_s, get_time_s
+from layerpool.environment import get_process_time_s, get_time_s, get_unix_time_s
 from layerpool.models.interface import Backend, ByteArray, ModelManifest, YieldCallback
 from layerpool.protocol.messages import (
     Message,
@@ -151,6 +151,7 @@ class WorkerRuntime:
         weight_bytes = self.loader.client.received_bytes
         prefetched_bytes = weight_bytes[TrafficClass.PREFETCH]
         replica_layers = [key for key in node.cache.layers if node.holdings[key].has_cache]
+        pause_end_s = self._limits.pause_end_unix_time_s
         return WorkerReport(
             stamp=node.stamp if assignment else None,
             leader_incarnation=assignment.stamp.incarnation if assignment else 0,
@@ -190,6 +191,8 @@ class WorkerRuntime:
             round_trip_s=self._endpoint.link.round_trip_s,
             disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
+            pause_end_delay_s=pause_end_s and pause_end_s - get_unix_time_s(),
+            network_cap_bytes_per_s=self._limits.network_bytes_per_s,
             is_stopped=get_time_s() >= self._stop_s,
             is_stop_imminent=get_time_s() >= self._stop_imminent_s,
             sent_s=get_time_s(),

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ from layerpool.protocol.messages import (
     Release,
     ReportInterval,
     RevokedCertificates,
+    StoredPoolLimits,
     TransferTestRequest,
     WeightSources,
     Welcome,
@@ -83,6 +85,8 @@ class Worker:
     ) -> None:
         """`expected_model_digest` is from the `ModelChangedError` of the previous `Worker`."""
         self.name_conflict = asyncio.Event()  # another running process has these credentials
+        self.on_pool_limits: Callable[[bytes], None] = lambda content: None
+        self._pool_limits: dict[str, StoredPoolLimits] = {}  # by coordinator name
         self._host = host or Host()
         self._settings = settings
         self._limits = limits
@@ -134,6 +138,7 @@ class Worker:
 
     def set_limits(self, limits: WorkerLimits) -> None:
         self._limits = limits
+        self._endpoint.link.set_rate_cap(limits.network_bytes_per_s)
         if self._runtime:
             self._runtime.set_limits(limits)
 
@@ -196,6 +201,14 @@ class Worker:
             self._revoked_certificates = {name: lists[name] for name in lists if name in names}
             newest = max(self._revoked_certificates.values(), key=lambda entry: entry.version)
             self._endpoint.set_revoked_certificates(newest)
+
+    def _update_pool_limits(self, coordinator: str, limits: StoredPoolLimits | None) -> None:
+        """Selects among the coordinators like `_update_revoked_certificates`."""
+        if limits is not None:
+            names = {connection.peer.name for connection in self._connections.values()}
+            entries = self._pool_limits | {coordinator: limits}
+            self._pool_limits = {name: entries[name] for name in entries if name in names}
+            self.on_pool_limits(max(self._pool_limits.values(), key=lambda e: e.revision).content)
 
     def _save_addresses(self, addresses: list[Address]) -> None:
         """`addresses` is empty until the coordinator has read the store.
@@ -364,6 +377,7 @@ class Worker:
             self._get_runtime().node.handle_leader_message(message)
         elif isinstance(message, CoordinatorList):
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
+            self._update_pool_limits(connection.peer.name, message.pool_limits)
             self._save_addresses(message.addresses)
             self._save_peer_list(message.signed_peer_list)
         elif isinstance(message, GenerationUpdate):

@@ -5,6 +5,7 @@ import { formatMoment } from "./format.js";
 const DRAIN_LABELS = {
   administrator: "taken out",
   owner: "paused by its owner",
+  in_use: "paused while in use",
   schedule: "off by its schedule",
   shutdown: "shutting down",
 };

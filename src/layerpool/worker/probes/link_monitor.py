@@ -87,7 +87,8 @@ class LinkMonitor:
     @property
     def bytes_per_s(self) -> float:
         """The link's capacity: at least what it has just carried; 0 before the first probe."""
-        return max(self._probed_rate, self._carried_rate) if self._samples else 0.0
+        rate = max(self._probed_rate, self._carried_rate) if self._samples else 0.0
+        return min(rate, self._link.egress_cap.bytes_per_s)
 
     @property
     def is_full(self) -> bool:
@@ -97,7 +98,8 @@ class LinkMonitor:
     @property
     def _probed_rate(self) -> float:
         """A busy moment lowers one sample, but not the best."""
-        return max(self._samples).bytes_per_s if self._samples else 0.0
+        rate = max(self._samples).bytes_per_s if self._samples else 0.0
+        return min(rate, self._link.egress_cap.bytes_per_s)
 
     @property
     def _is_busy(self) -> bool:
