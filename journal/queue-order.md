@@ -11,6 +11,13 @@ A deadline in seconds, as [reconciler.md](reconciler.md) proposed, becomes first
 **The third promotion stays.** Interrupted streams must precede new requests after a crash, but not if one key's streams are the reason that they are interrupted. That depends on the keys'
 shares of the cache at that moment, which also select the victims.
 
+## A key's burst
+
+The first deadline had a flaw. A burst without competitors is admitted at twice the rate of its deadlines, so its last request ended up far ahead of the clock: after 49 of 50
+requests of 500 tokens, 50 later ones of other keys could pass it. The clock now advances to the start of the queue's head, as the virtual time of WF2Q+ does.
+A request also starts from its key's last queued deadline, and no longer from the sum of its key's queued tokens, so a key with under half of the traffic accumulates no delay.
+In the queue model, 12 cases: work -0.1 ± 0.1, first token at p99 0.98 times.
+
 ## Turns
 
 The longest pause of a preempted stream in `measure_max_pause_s`, for six seeds each with 3 and 6 other keys:

@@ -290,12 +290,32 @@ def test_one_token_prompt_is_not_starved_by_equal_microbatches(running_count):
 def test_key_is_not_starved_for_requests_that_were_already_served():
     pipeline = Pipeline()
     queue = pipeline.scheduler._queues.waiting
-    served = [pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)]
-    for sequence in served[:-1]:
-        queue.record_admission(sequence)
-    sequence = pipeline.submit_request("next", prompt_length=500)
+    *served, last = [
+        pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)
+    ]
+    for sequence in served:
+        queue.remove_sequence(sequence)
     pipeline.submit_request("other", prompt_length=2000, api_key_id="other")
-    assert queue.peek_sequence() is sequence
+    assert queue.peek_sequence() is last
+
+
+@pytest.mark.parametrize("served_count", [0, 25, 49])
+def test_burst_and_other_keys_each_get_half_of_the_admissions(served_count):
+    """After `served_count` admissions of the burst, another key always has a request queued."""
+    pipeline = Pipeline()
+    queue = pipeline.scheduler._queues.waiting
+    burst = [pipeline.submit_request(f"burst-{index}", prompt_length=500) for index in range(50)]
+    for sequence in burst[:served_count]:
+        queue.record_admission(sequence)
+    other_count = 0
+    pipeline.submit_request("other-0", prompt_length=500, api_key_id="other-0")
+    while burst[-1] in queue.get_sequences():
+        queue.record_admission(head := queue.peek_sequence())
+        if head not in burst:
+            other_count += 1
+            name = f"other-{other_count}"
+            pipeline.submit_request(name, prompt_length=500, api_key_id=name)
+    assert abs(other_count - (50 - served_count)) <= 2
 
 
 def test_drop_of_capacity_does_not_fail_a_request_that_has_waited_long():

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import bisect
-from collections import Counter
 from itertools import count
 
 from layerpool.scheduler.key_shares import KeyShares
@@ -24,34 +23,50 @@ def _count_cost(sequence: Sequence) -> int:
 class WaitingQueue:
     """Earliest deadline first within each service class, whose clock is its admitted tokens.
 
-    A sequence lets later ones pass for `DEADLINE_RATIO` times its uncached tokens; a new request
-    also for those that its API key has queued. So short sequences go first, keys take turns, and
-    every wait is bounded, whatever the pool's speed.
+    A sequence lets later ones pass for `DEADLINE_RATIO` times its uncached tokens. For a new
+    request, those count from the last deadline that its API key has queued. So short sequences go
+    first, keys take turns, and every wait is bounded, whatever the pool's speed.
     """
 
     def __init__(self) -> None:
         self._entries: list[tuple[Priority, int, Sequence]] = []
         self._sort_keys: dict[Sequence, tuple[Priority, int]] = {}
         self._tiebreakers = count()
-        self._admitted_counts: Counter[ServiceClass] = Counter()
-        self._costs: dict[Sequence, int] = {}  # as counted in `_queued_counts`
-        self._queued_counts: Counter[tuple[ServiceClass, str]] = Counter()  # by API key
+        self._clocks: dict[ServiceClass, float] = dict.fromkeys(ServiceClass, 0.0)
         self._low_usage_credit = MAX_LOW_USAGE_CREDIT_TOKENS  # tokens that may pass replays
 
     def assign_priority(self, sequence: Sequence) -> None:
         """Call this when a request arrives, and when a stream is interrupted."""
-        token_count = _count_cost(sequence)
         if sequence.has_started:
             service_class = ServiceClass.BATCH_REPLAY if sequence.is_batch else ServiceClass.REPLAY
+            start = self._advance_clock(service_class)
         else:
             service_class = ServiceClass.BATCH if sequence.is_batch else ServiceClass.INTERACTIVE
-            token_count += self._queued_counts[service_class, sequence.api_key_id]
-        deadline = self._admitted_counts[service_class] + DEADLINE_RATIO * token_count
-        sequence.priority = Priority(service_class, deadline)
+            key_deadlines = (
+                priority.deadline
+                for priority, _, other in reversed(self._entries)
+                if other.api_key_id == sequence.api_key_id
+                and priority.service_class is service_class
+            )
+            start = max(self._advance_clock(service_class), next(key_deadlines, 0.0))
+        sequence.priority = Priority(service_class, start + DEADLINE_RATIO * _count_cost(sequence))
+
+    def _advance_clock(self, service_class: ServiceClass) -> float:
+        """Return the clock, which is never before the start of that class's first sequence.
+
+        The deadlines of a key without competitors advance faster than the admitted tokens. Later
+        requests of other keys would otherwise pass the rest of its queue by that difference.
+        """
+        index = bisect.bisect_left(self._entries, service_class, key=lambda e: e[0].service_class)
+        for priority, _, head in self._entries[index : index + 1]:
+            if priority.service_class is service_class:
+                start = priority.deadline - DEADLINE_RATIO * _count_cost(head)
+                self._clocks[service_class] = max(self._clocks[service_class], start)
+        return self._clocks[service_class]
 
     def record_admission(self, sequence: Sequence) -> None:
         service_class, cost = sequence.priority.service_class, _count_cost(sequence)
-        self._admitted_counts[service_class] += cost
+        self._clocks[service_class] = self._advance_clock(service_class) + cost
         if service_class is not ServiceClass.LOW_USAGE_KEY:
             self._low_usage_credit = min(self._low_usage_credit + cost, MAX_LOW_USAGE_CREDIT_TOKENS)
         self.remove_sequence(sequence)
@@ -85,16 +100,10 @@ class WaitingQueue:
         self.remove_sequence(sequence)
         sort_key = self._sort_keys[sequence] = (sequence.priority, next(self._tiebreakers))
         bisect.insort(self._entries, (*sort_key, sequence))
-        cost = self._costs[sequence] = _count_cost(sequence)
-        self._queued_counts[sequence.priority.service_class, sequence.api_key_id] += cost
 
     def remove_sequence(self, sequence: Sequence) -> None:
         if sort_key := self._sort_keys.pop(sequence, None):
             del self._entries[bisect.bisect_left(self._entries, sort_key, key=lambda e: e[:2])]
-            key = (sort_key[0].service_class, sequence.api_key_id)
-            self._queued_counts[key] -= self._costs.pop(sequence)
-            if not self._queued_counts[key]:
-                del self._queued_counts[key]
 
     def get_sequences(self, max_count: int | None = None) -> list[Sequence]:
         return [sequence for _, _, sequence in self._entries[:max_count]]
