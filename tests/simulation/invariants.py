@@ -68,8 +68,8 @@ class InvariantChecker:
                     self._check_commit(scheduler, batch)
             return result
 
-        def observe_tick(controller, now_s):
-            handle_tick(controller, now_s)
+        def observe_tick(controller, *arguments):
+            handle_tick(controller, *arguments)
             self._check_ownership(controller)
             self._check_sequence_states(controller.scheduler)
 
