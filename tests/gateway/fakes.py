@@ -58,7 +58,7 @@ class ByteTokenizer:
     def detect_reasoning(self, prompt_token_ids):
         return None
 
-    def encode(self, text):
+    def encode(self, text, add_special_tokens=True):
         return list(text.encode())
 
     def encode_chat(self, messages, tools=None, variables=None):

@@ -1,4 +1,4 @@
-"""Lets pages of any origin call `/v1/`.
+"""Lets pages of any origin call `/v1/` and the tokenizer.
 
 A browser adds no credentials by itself, since keys are not cookies: a page can only use a key that
 it was given. The admin routes and the metrics stay limited to the dashboard's origin.
@@ -9,11 +9,13 @@ from __future__ import annotations
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
+from layerpool.gateway.http import is_client_path
+
 PREFLIGHT_MAX_AGE_S = 7200
 
 
 def _is_cross_origin_call(request: web.Request) -> bool:
-    return hdrs.ORIGIN in request.headers and request.path.startswith("/v1/")
+    return hdrs.ORIGIN in request.headers and is_client_path(request.path)
 
 
 @web.middleware

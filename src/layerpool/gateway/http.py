@@ -66,6 +66,10 @@ class ParameterError(ApiError):
         super().__init__(400, code, f"{parameter}: {problem}", parameter)
 
 
+def is_client_path(path: str) -> bool:
+    return path.startswith("/v1/") or path in ("/tokenize", "/detokenize")
+
+
 def create_json_response(value: object, status: int = 200) -> web.Response:
     body = encode_exact_json(value)
     return web.Response(body=body, status=status, content_type="application/json")

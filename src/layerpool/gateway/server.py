@@ -40,6 +40,7 @@ from layerpool.gateway.model_check import ModelCheck, create_model_check
 from layerpool.gateway.openai.completions import CompletionsApi
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.openai.responses import ResponsesApi
+from layerpool.gateway.openai.tokenization import TokenizationApi
 from layerpool.gateway.rejections import create_rejection_counter
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
@@ -105,6 +106,7 @@ async def serve_gateway(
         [
             *CompletionsApi(registry, admissions, event_streams, model_name).get_routes(),
             *ResponsesApi(registry, admissions, event_streams, model_name).get_routes(),
+            *TokenizationApi(admissions, model).get_routes(),
             *FilesApi(store, api_keys, settings).get_routes(),
             *BatchesApi(store, model, api_keys, settings).get_routes(),
             *_get_model_routes(model.manifest),

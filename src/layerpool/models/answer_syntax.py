@@ -20,7 +20,7 @@ from layerpool.models.tool_formats import (
     split_call,
 )
 
-_NAME_REGEX = r"(?P<name>[A-Za-z0-9_.-]{1,64})"
+_NAME_REGEX = r"(?P<name>[A-Za-z0-9_.-]{1,129})"  # with a namespace
 
 
 class AnswerSyntax(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

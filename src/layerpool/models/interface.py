@@ -275,8 +275,11 @@ class Tokenizer(Protocol):
     def detect_reasoning(self, prompt_token_ids: Sequence[int]) -> Reasoning | None:
         """Return None unless the answer to this prompt can start with reasoning."""
 
-    def encode(self, text: str) -> list[int]:
+    def encode(self, text: str, add_special_tokens: bool = True) -> list[int]:
         """Encode a raw prompt, in which the text of a special token is that token."""
+
+    def decode(self, token_ids: list[int]) -> str:
+        """Return the text of a whole prompt, with that of its special tokens."""
 
     def encode_chat(
         self,

@@ -114,13 +114,16 @@ class ModelTokenizer:
         if self._chat_template is not None:
             self.encode_chat([{"role": "user", "content": "a"}])
 
-    def encode(self, text: str) -> list[int]:
+    def encode(self, text: str, add_special_tokens: bool = True) -> list[int]:
         return encode_text(
             self._tokenizer,
             text,
-            add_special_tokens=True,
+            add_special_tokens=add_special_tokens,
             encode_special_tokens=self._splits_special_tokens,
         )
+
+    def decode(self, token_ids: list[int]) -> str:
+        return self._tokenizer.decode(token_ids, False)
 
     def encode_chat(
         self,

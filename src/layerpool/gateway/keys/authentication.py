@@ -5,7 +5,7 @@ from __future__ import annotations
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from layerpool.gateway.http import ApiError
+from layerpool.gateway.http import ApiError, is_client_path
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST
 from layerpool.gateway.listener import Connections
@@ -28,7 +28,7 @@ def create_authentication(
         if key is None:
             raise ApiError(401, "invalid_api_key", "the API key is unknown or revoked")
         connections.mark_authenticated(request)
-        is_user_path = resource.canonical.startswith("/v1/") or resource.canonical == "/metrics"
+        is_user_path = is_client_path(resource.canonical) or resource.canonical == "/metrics"
         if not is_user_path and not key.is_admin:
             raise ApiError(403, "admin_key_required", f"{resource.canonical} needs an admin key")
         request[API_KEY] = key

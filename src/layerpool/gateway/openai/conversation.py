@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from layerpool.gateway.http import ParameterError
 from layerpool.gateway.openai.answer_parser import ToolCall
+from layerpool.gateway.openai.tool_namespaces import qualify_name
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 
@@ -55,6 +56,7 @@ class InputItem(msgspec.Struct):
     role: Literal["system", "developer", "user", "assistant"] | None = None
     content: str | list[ContentPart] | None = None
     name: Annotated[str, Meta(max_length=256)] | None = None
+    namespace: Annotated[str, Meta(max_length=256)] | None = None
     call_id: str | None = None
     arguments: str | None = None
     output: str | list[ContentPart] | None = None
@@ -86,8 +88,11 @@ def convert_input_items(items: list[InputItem]) -> list[JsonObject]:
         else:
             if not messages or messages[-1]["role"] != "assistant":
                 messages.append({"role": "assistant", "content": ""})
-            fields = (_require_field(item, key, path) for key in ("call_id", "name", "arguments"))
-            messages[-1].setdefault("tool_calls", []).append(_create_call(*fields))
+            call_id, name, arguments = (
+                _require_field(item, key, path) for key in ("call_id", "name", "arguments")
+            )
+            call = _create_call(call_id, qualify_name(item.namespace, name), arguments)
+            messages[-1].setdefault("tool_calls", []).append(call)
     return messages
 
 

@@ -15,6 +15,7 @@ from layerpool.gateway.openai.conversation import (
     convert_input_items,
     convert_messages,
 )
+from layerpool.gateway.openai.tool_namespaces import NamespacedTool, flatten_tools
 from layerpool.models.interface import JsonObject
 from layerpool.models.sampling_fields import ResponseFormat, SamplingFields, TopLogprobCount
 
@@ -26,6 +27,7 @@ BATCH_SERVICE_TIERS = ("flex", "batch")
 
 _IGNORED_PARAMETERS = frozenset(
     {
+        "client_metadata",
         "max_tool_calls",  # limits built-in tools, which are refused
         "prediction",  # affects only the speed
         "prompt_cache_key",
@@ -175,6 +177,7 @@ class ResponseBody(GenerationBody, kw_only=True):
     instructions: str | None = None
     max_output_tokens: TokenCount | None = None
     background: bool = False
+    tool_choice: Literal["none", "auto", "required"] | NamespacedTool = "auto"
     previous_response_id: str | None = None
     text: TextOptions = msgspec.field(default_factory=TextOptions)
     include: list[IncludedField] = msgspec.field(default_factory=list)
@@ -222,7 +225,10 @@ def parse_body(fields: dict[str, Any], body_type: type[Body], model_name: str) -
                 neutral_value = msgspec.json.encode(_NEUTRAL_VALUES[name][0]).decode()
                 problem = f"only the value {neutral_value} is supported"
             raise ParameterError(name[:100], problem, "unsupported_parameter")
+    has_namespaces = issubclass(body_type, ResponseBody) and "tools" in supported
+    tools = flatten_tools(supported.pop("tools")) if has_namespaces else []
     body = convert_fields(supported, body_type)
+    body.tools = body.tools or tools
     if body.model is not None:
         check_model_name(body.model, model_name)
     if body.tools and isinstance(body, CompletionBody):

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from layerpool.gateway.openai.answer_parser import AnswerParser, CallDelta, ToolCall
+from layerpool.gateway.openai.tool_namespaces import map_qualified_names
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.readers import OutputToken
 from layerpool.models.answer_syntax import AnswerSyntax
@@ -67,6 +68,9 @@ class ResponseBuilder:
         self._reasoning = _TextItem(generation.request_id.replace("resp_", "rs_"), None)
         self._items: list[_TextItem | ToolCall] = []  # only the last one is open
         self._held_indexes: list[int] = []  # of tokens whose log probabilities await a delta
+        details = record.response_details
+        echoed_fields = decode_exact_json(details.echoed_fields) if details else {}
+        self._qualified_names = map_qualified_names(echoed_fields.get("tools", []))
 
     @property
     def text(self) -> str:
@@ -131,7 +135,7 @@ class ResponseBuilder:
             "total_tokens": prompt_token_count + token_count,
         }
         output = [
-            _create_item(item, status if item is self._items[-1] else "completed")
+            self._create_item(item, status if item is self._items[-1] else "completed")
             for item in (self._items if self.token_ids else ())
         ]
         details = record.response_details
@@ -190,7 +194,7 @@ class ResponseBuilder:
     def _open_item(self, item: _TextItem | ToolCall) -> list[Event]:
         events = self._close_item("completed") if self._items else []
         self._items.append(item)
-        body = _create_item(item, "in_progress")
+        body = self._create_item(item, "in_progress")
         if isinstance(item, ToolCall):
             body["arguments"] = ""
         else:
@@ -213,26 +217,28 @@ class ResponseBuilder:
             ]
         else:
             fields = {"item_id": _get_item_id(item), "output_index": output_index}
-            fields |= {"name": item.name, "arguments": item.arguments}
+            fields |= {"name": self._split_name(item)["name"], "arguments": item.arguments}
             events = [("response.function_call_arguments.done", fields)]
-        fields = {"output_index": output_index, "item": _create_item(item, status)}
+        fields = {"output_index": output_index, "item": self._create_item(item, status)}
         return [*events, ("response.output_item.done", fields)]
+
+    def _create_item(self, item: _TextItem | ToolCall, status: str) -> JsonObject:
+        status = "incomplete" if status in ("cancelled", "failed") else status
+        status = "in_progress" if status == "queued" else status
+        if isinstance(item, _TextItem):
+            return item.create_object(status)
+        return {
+            "id": _get_item_id(item),
+            "type": "function_call",
+            "status": status,
+            "call_id": item.id,
+            **self._split_name(item),
+            "arguments": item.arguments,
+        }
+
+    def _split_name(self, call: ToolCall) -> JsonObject:
+        return self._qualified_names.get(call.name) or {"name": call.name}
 
 
 def _get_item_id(call: ToolCall) -> str:
     return f"fc_{call.id}"
-
-
-def _create_item(item: _TextItem | ToolCall, status: str) -> JsonObject:
-    status = "incomplete" if status in ("cancelled", "failed") else status
-    status = "in_progress" if status == "queued" else status
-    if isinstance(item, _TextItem):
-        return item.create_object(status)
-    return {
-        "id": _get_item_id(item),
-        "type": "function_call",
-        "status": status,
-        "call_id": item.id,
-        "name": item.name,
-        "arguments": item.arguments,
-    }

@@ -14,7 +14,7 @@ from layerpool.gateway.delayed_response import (
     wait_with_whitespace,
 )
 from layerpool.gateway.event_stream import EventStreams
-from layerpool.gateway.http import ApiError, ParameterError
+from layerpool.gateway.http import ApiError, ParameterError, create_json_response
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.lazy_json import Piece, encode_pieces, split_json
 from layerpool.gateway.openai.conversation import create_assistant_message
@@ -132,6 +132,7 @@ class ResponsesApi:
     def get_routes(self) -> list[web.RouteDef]:
         return [
             web.post("/v1/responses", self._start_response),
+            web.post("/v1/responses/input_tokens", self._count_input_tokens),
             web.get("/v1/responses/{id}", self._retrieve_response, allow_head=False),
             web.delete("/v1/responses/{id}", self._delete_response),
             web.post("/v1/responses/{id}/cancel", self._cancel_response),
@@ -147,19 +148,27 @@ class ResponsesApi:
     async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
         fields = await read_json_object(request)
         body = parse_body(fields, ResponseBody, self._model_name)
-        history = []
-        if body.previous_response_id is not None:
-            history = await self._load_history(request, body.previous_response_id, body.stream)
+        history = await self._load_history(request, body.previous_response_id, body.stream)
         [generation] = await self._admissions.admit_request(
             "response", body, request[API_KEY], history, select_echoed_fields(fields)
         )
         request[IS_ADMITTED] = True
         return generation, body.stream
 
+    async def _count_input_tokens(self, request: web.Request) -> web.StreamResponse:
+        async with reserve_body(request):
+            body = parse_body(await read_json_object(request), ResponseBody, self._model_name)
+            # Interim responses leave the status open, as a stream needs.
+            history = await self._load_history(request, body.previous_response_id, is_streamed=True)
+            count = await self._admissions.count_input_tokens(body, request[API_KEY], history)
+        return create_json_response({"object": "response.input_tokens", "input_tokens": count})
+
     async def _load_history(
-        self, request: web.Request, response_id: str, is_streamed: bool
+        self, request: web.Request, response_id: str | None, is_streamed: bool
     ) -> list[JsonObject]:
         """Return the conversation of a response, including its answer."""
+        if response_id is None:
+            return []
         name, code = "previous_response_id", "previous_response_not_found"
         try:
             generation = await self._registry.find_generation(

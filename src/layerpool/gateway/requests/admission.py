@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+from collections.abc import Callable, Sized
 from functools import partial
+from typing import TypeVar
 
 import msgspec
 
@@ -14,7 +16,12 @@ from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.openai.parameters import GenerationBody, ResponseBody
 from layerpool.gateway.requests.errors import convert_failure
 from layerpool.gateway.requests.generation import Generation
-from layerpool.gateway.requests.preparation import Admission, create_records
+from layerpool.gateway.requests.preparation import (
+    Admission,
+    convert_field_errors,
+    create_records,
+    encode_messages,
+)
 from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.accounts import get_key_queue_limit
@@ -28,6 +35,9 @@ MAX_JOB_ADMISSION_COUNT = 32  # that a thread takes from one key's backlog at on
 MAX_KEY_ADMISSION_COUNT = 1024  # requests of one key that wait for their tokenization
 MAX_RECORD_BYTES = 8 * 2**20
 MAX_REQUEST_BYTES = 24 * 2**20  # of the records of all choices, which share one frame
+
+T = TypeVar("T")
+Values = TypeVar("Values", bound=Sized)
 
 
 class Admissions:
@@ -92,6 +102,19 @@ class Admissions:
         if refusal := (await self._backend.ledger.call_ledger(admit)).refusal:
             raise convert_failure(refusal)
 
+    async def run_tokenizer(self, key: ApiKey, call: Callable[[], Values]) -> Values:
+        """Return token ids or text, at the key's turn. It admits nothing, and needs no worker."""
+        with convert_field_errors():
+            values = await self._run_in_thread((key.id, False), call)
+        await self._context.loop_shares.wait_for_time(key.id, len(values) // VALUES_PER_COST_UNIT)
+        return values
+
+    async def count_input_tokens(
+        self, body: ResponseBody, key: ApiKey, history: list[JsonObject]
+    ) -> int:
+        call = partial(encode_messages, body, history, self._context.model)
+        return len(await self.run_tokenizer(key, call))
+
     def close(self) -> None:
         self.threads.close()
 
@@ -136,16 +159,18 @@ class Admissions:
     async def _create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
         """A new schema can take a second, which delays only that key's requests with a schema."""
         key_id = admission.key.id
-        flow_id = key_id, admission.body.needs_grammar
         self._registry.table.check_memory(key_id)
-        if self.threads.count_calls(flow_id) >= MAX_KEY_ADMISSION_COUNT:
-            message = f"{MAX_KEY_ADMISSION_COUNT} requests of this API key are being validated"
-            raise PoolOverloadedError(message)
         call = partial(encode_records, admission, self._context.model)
-        results = await self.threads.run_call(flow_id, call)
+        results = await self._run_in_thread((key_id, admission.body.needs_grammar), call)
         cost = sum(REQUEST_COST + x.value_count // VALUES_PER_COST_UNIT for x, _ in results)
         await self._context.loop_shares.wait_for_time(key_id, cost)
         return results
+
+    async def _run_in_thread(self, flow_id: tuple[str, bool], call: Callable[[], T]) -> T:
+        if self.threads.count_calls(flow_id) >= MAX_KEY_ADMISSION_COUNT:
+            message = f"{MAX_KEY_ADMISSION_COUNT} requests of this API key are being validated"
+            raise PoolOverloadedError(message)
+        return await self.threads.run_call(flow_id, call)
 
     def assign_pipelines(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
         """The choices of one prompt share a pipeline, for its cache."""

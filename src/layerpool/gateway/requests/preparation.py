@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any
 
@@ -44,8 +46,14 @@ class Admission(msgspec.Struct, frozen=True, kw_only=True):
 
 def create_records(admission: Admission, model: Model) -> list[RequestRecord]:
     """Return the records, or raise `ApiError`. Too slow for the event loop."""
-    try:
+    with convert_field_errors():
         return _create_records(admission, model)
+
+
+@contextlib.contextmanager
+def convert_field_errors() -> Iterator[None]:
+    try:
+        yield
     except FieldError as error:
         raise ParameterError(error.parameter, error.problem, error.code) from None
 
@@ -139,12 +147,11 @@ def _encode_prompts(
     if isinstance(body, CompletionBody):
         name, prompts = "prompt", [_encode_raw_prompt(item, model) for item in body.list_prompts()]
     elif isinstance(body, ChatBody):
-        name, prompts = "messages", [_encode_chat("messages", body.list_messages(), body, model)]
+        name, prompts = "messages", [encode_messages(body, [], model)]
     else:
         assert isinstance(body, ResponseBody)
+        name, prompts = "input", [encode_messages(body, admission.history, model)]
         messages = admission.history + body.list_messages()
-        system = [{"role": "system", "content": body.instructions}] if body.instructions else []
-        name, prompts = "input", [_encode_chat("input", system + messages, body, model)]
         details = ResponseDetails(
             echoed_fields=encode_exact_json(admission.echoed_fields),
             messages=encode_exact_json(messages) if body.store else None,
@@ -164,8 +171,7 @@ def _encode_prompts(
 
 def _encode_raw_prompt(prompt: Any, model: Model) -> list[int]:
     if isinstance(prompt, str):
-        _check_character_count("prompt", len(prompt), model)
-        token_ids = model.tokenizer.encode(prompt)
+        token_ids = encode_prompt_text(prompt, model)
         _check_token_count("prompt", len(token_ids), model)
         return token_ids
     if isinstance(prompt, list):
@@ -176,9 +182,19 @@ def _encode_raw_prompt(prompt: Any, model: Model) -> list[int]:
         raise ParameterError("prompt", str(error)) from None
 
 
-def _encode_chat(
-    name: str, messages: list[JsonObject], body: ChatBody | ResponseBody, model: Model
+def encode_prompt_text(text: str, model: Model, add_special_tokens: bool = True) -> list[int]:
+    _check_character_count("prompt", len(text), model)
+    return model.tokenizer.encode(text, add_special_tokens)
+
+
+def encode_messages(
+    body: ChatBody | ResponseBody, history: list[JsonObject], model: Model
 ) -> list[int]:
+    """Return the prompt, which may exceed the context. Too slow for the event loop."""
+    name, messages = "messages", history + body.list_messages()
+    if isinstance(body, ResponseBody):
+        system = [{"role": "system", "content": body.instructions}] if body.instructions else []
+        name, messages = "input", system + messages
     functions = [tool.get_function() for tool in body.tools if body.allows_tool_calls]
     tools = [
         {"type": "function", "function": function}

@@ -1,0 +1,115 @@
+"""`/tokenize`, `/detokenize` and `/v1/responses/input_tokens`."""
+
+import asyncio
+import threading
+
+import aiohttp
+import pytest
+
+from layerpool.gateway.bodies import MAX_BODY_BYTES
+from tests.gateway.events import read_json
+from tests.gateway.fakes import wait_until
+from tests.gateway.test_answers import (
+    FUNCTION,
+    MESSAGES,
+    create_client,
+    post_body,
+    start_scripted,  # noqa: F401
+)
+
+TOOLS = [{"type": "function", **FUNCTION}]
+BODIES = {
+    "tokenize": {"prompt": "a"},
+    "detokenize": {"tokens": [1]},
+    "v1/responses/input_tokens": {"input": "a"},
+}
+
+
+@pytest.mark.parametrize("family", ["byte_level", "byte_fallback"])
+@pytest.mark.parametrize(
+    "body",
+    [
+        {"prompt": "a €<|im_end|>"},
+        {"messages": [{"role": "system", "content": "<|im_end|>"}, *MESSAGES]},
+        {"messages": MESSAGES, "tools": TOOLS, "temperature": 0.5},
+    ],
+)
+async def test_tokens_are_those_of_a_request(start_scripted, session, family, body):  # noqa: F811
+    gateway = await start_scripted("b", family)
+    result = await read_json(session.post(f"{gateway.url}/tokenize", json=body))
+    assert not gateway.backend.streams
+    usage = (await read_json(post_body(session, gateway, **body)))["usage"]
+    token_ids = gateway.backend.streams[-1].request.prompt_token_ids
+    assert result == {"count": usage["prompt_tokens"], "max_model_len": 2000, "tokens": token_ids}
+
+
+@pytest.mark.parametrize("text", ["", "a €\n b", "a<|im_end|>", "€" * 600])
+async def test_detokenize_restores_the_text(start_scripted, session, text):  # noqa: F811
+    gateway = await start_scripted("b", "byte_level")
+    body = {"prompt": text, "add_special_tokens": False}
+    tokens = (await read_json(session.post(f"{gateway.url}/tokenize", json=body)))["tokens"]
+    result = await read_json(session.post(f"{gateway.url}/detokenize", json={"tokens": tokens}))
+    assert result == {"prompt": text}
+
+
+async def test_input_tokens_equal_the_usage(start_scripted, api_key):  # noqa: F811
+    gateway = await start_scripted("b", "byte_level")
+    options = {"model": "fake", "input": "hi", "instructions": "Be brief.", "tools": TOOLS}
+    async with create_client(gateway, api_key) as client:
+        for _ in range(2):
+            count = await client.responses.input_tokens.count(**options)
+            response = await client.responses.create(**options)
+            assert count.object == "response.input_tokens"
+            assert count.input_tokens == response.usage.input_tokens
+            options["previous_response_id"] = response.id
+
+
+async def test_prompt_beyond_the_context_is_counted(gateway, session):
+    result = await read_json(session.post(f"{gateway.url}/tokenize", json={"prompt": "a" * 5000}))
+    assert result["count"] == 5000
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "parameter"),
+    [
+        ("tokenize", {}, "prompt"),
+        ("tokenize", {"prompt": [1]}, "prompt"),
+        ("tokenize", {"prompt": "a" * 64001}, "prompt"),
+        ("tokenize", {"prompt": "a", "messages": MESSAGES}, "prompt"),
+        ("tokenize", {"messages": MESSAGES, "add_special_tokens": True}, "add_special_tokens"),
+        ("detokenize", {"tokens": [-1]}, "tokens"),
+        ("detokenize", {"tokens": [2**70]}, "tokens"),
+        ("detokenize", {"tokens": [1] * 2001}, "tokens"),
+        ("v1/responses/input_tokens", {"input": "a" * 64001}, "input"),
+        *((path, {"model": "a" * MAX_BODY_BYTES}, "body") for path in BODIES),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+async def test_invalid_body_is_refused(gateway, session, path, body, parameter):
+    answer = await read_json(session.post(f"{gateway.url}/{path}", json=body), 400)
+    assert answer["error"]["param"] == parameter
+
+
+@pytest.mark.parametrize("path", BODIES)
+async def test_key_and_model_are_checked(gateway, session, path):
+    url, body = f"{gateway.url}/{path}", BODIES[path]
+    await read_json(session.post(url, json=body | {"model": "other"}), 404)
+    async with aiohttp.ClientSession() as anonymous_session:
+        await read_json(anonymous_session.post(url, json=body), 401)
+
+
+@pytest.mark.parametrize("path", BODIES)
+async def test_slow_tokenizer_does_not_block_the_loop(gateway, session, path):
+    has_started, may_end = threading.Event(), threading.Event()
+
+    def run_blocked(*arguments):
+        has_started.set()
+        assert may_end.wait(30)
+        return []
+
+    gateway.model.tokenizer.encode = gateway.model.tokenizer.decode = run_blocked
+    task = asyncio.create_task(read_json(session.post(f"{gateway.url}/{path}", json=BODIES[path])))
+    await wait_until(has_started.is_set)
+    await read_json(session.get(f"{gateway.url}/v1/models"))
+    may_end.set()
+    await task
