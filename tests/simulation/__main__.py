@@ -14,7 +14,10 @@ import pytest
 from layerpool.simulation.clock import InvariantError
 from tests.simulation.ledger_pool import LedgerPool
 from tests.simulation.pool import SimulatedPool
+from tests.simulation.standby_sources import randomize_standby_sources
 from tests.simulation.test_routes import randomize_routes
+
+FIRST_STANDBY_SOURCE_SEED = 400_000  # the regression seeds below it keep their events
 
 
 def create_pool(seed, has_limits=False):
@@ -28,6 +31,8 @@ def run_pool(pool):
     with pytest.MonkeyPatch.context() as monkeypatch:
         if pool.seed % 2 and not isinstance(pool, LedgerPool):
             randomize_routes(monkeypatch, pool)
+        if pool.seed >= FIRST_STANDBY_SOURCE_SEED and pool.seed % 3:
+            randomize_standby_sources(monkeypatch, pool)
         pool.run()
 
 

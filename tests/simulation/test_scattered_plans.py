@@ -13,6 +13,7 @@ from layerpool.worker.cache.follower import CacheFollower
 from tests.simulation import planted_bugs, scattering
 from tests.simulation.faults import FaultInjector
 from tests.simulation.pool import START_TIMEOUT_S, STEP_S, SimulatedPool
+from tests.simulation.standby_sources import randomize_standby_sources
 from tests.simulation.test_routes import randomize_routes
 
 DURATION_S = 20.0
@@ -54,7 +55,7 @@ class FailingPromptOwnerPool(BusyPool):
             self.faults._start_fault(self.faults._fail_machine, busy[0])
 
 
-def run_pools(monkeypatch, pool_class, pool_count):
+def run_pools(monkeypatch, pool_class, pool_count, has_standby_sources=False):
     """Yield the first pools of one pipeline, four workers or more, and rerouting cutovers."""
     monkeypatch.setattr(scattering, "DECODE_NODE_RATIOS", [0.5])
     monkeypatch.setattr(scattering, "MOVE_PROBABILITIES", [0.3])
@@ -67,6 +68,8 @@ def run_pools(monkeypatch, pool_class, pool_count):
     for pool in itertools.islice(pools, pool_count):
         with monkeypatch.context() as patch:
             randomize_routes(patch, pool)
+            if has_standby_sources:
+                randomize_standby_sources(patch, pool)
             pool.run()
         yield pool
 
@@ -122,6 +125,12 @@ def test_fault_of_a_prompt_owner_revokes_only_the_prompt_route(monkeypatch):
     pools = list(run_pools(monkeypatch, FailingPromptOwnerPool, 4))
     assert sum(pool.count_new_events("prompt_revocation") for pool in pools) >= len(pools)
     assert [pool.count_new_events("revocation") for pool in pools] == [0] * len(pools)
+
+
+def test_entries_of_void_microbatches_reach_no_token_through_a_standby(monkeypatch):
+    """They lie past the committed end of a sequence id that never continues."""
+    pools = run_pools(monkeypatch, FailingPromptOwnerPool, 10, has_standby_sources=True)
+    assert any(pool.counts["stale_update_accept"] for pool in pools)
 
 
 @pytest.mark.parametrize(
