@@ -261,6 +261,7 @@ def test_replica_counts_as_evicted_until_a_report_follows_its_eviction():
         member.sent_serial += 1
         member.record_sent_holdings(holdings)
     assert member.evicted_layers == {1, 2}
+    assert member.evicted_caches == {2}
     report.assignment_serial = 2
     assert member.evicted_layers == set()
 

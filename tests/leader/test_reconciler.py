@@ -210,3 +210,13 @@ def test_prompt_owner_needs_no_cache_and_weights_on_its_disk_are_no_copy():
     pool.decide(holdings, target)
     (move,) = pool.reconciler.moves.list_moves()
     assert (move.content, move.state.value, move.copied_bytes) == (Content.WEIGHTS, "ready", 0)
+
+
+def test_planner_sees_no_cache_that_an_unacknowledged_assignment_removes():
+    pool = TwoMembers()
+    pool.report(cached_token_counts={0: pool.entry_count, 1: pool.entry_count})
+    for holdings in [(Holding(0), Holding(1)), (Holding(1, has_weights=False),)]:
+        pool.other.sent_serial += 1
+        pool.other.record_sent_holdings(holdings)
+    pool.decide([Holding(1)])
+    assert pool.views.get_warm_layers(pool.other) == {1}

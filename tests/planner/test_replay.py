@@ -100,3 +100,20 @@ def test_an_idle_pool_stores_every_layer_beyond_the_nodes_that_cache_it_or_its_n
         layers = set(range(first_layer, first_layer + 5))
         survivors = [node for node in pool.nodes.values() if not layers & node.cached]
         assert layers <= set().union(*(node.disk for node in survivors))
+
+
+def test_recovery_searches_again_when_its_target_loses_a_cache():
+    """The first target keeps a layer on its owner, whose weights take seconds to load again."""
+    pool = Pool([(1, 40)] * 3, 9, 100).run(5).run(20, 100)
+    stage = pool.routes.decode[0]
+    owner, layer = pool.nodes[stage.node], stage.start_layer
+    for node in pool.nodes.values():
+        node.loaded.discard(layer)
+        node.disk.discard(layer)
+    owner.disk.add(layer)
+    owner.disk_bytes_per_s /= 2
+    pool.needs_recovery = True
+    assert pool.run(1).planner._target.routes.decode[0].node == stage.node
+    owner.cached.remove(layer)
+    assert not pool.run(60).needs_recovery
+    assert pool.replay_count == 0

@@ -47,6 +47,22 @@ class Liveness(Enum):
     UNREACHABLE = "unreachable"  # its heartbeats have timed out, and it is not suspect
 
 
+class SentLayers:
+    """The layers of which a member's assignments have one content: the weights, or the cache."""
+
+    def __init__(self) -> None:
+        self._layers: set[int] = set()  # in the last assignment
+        self._removal_serials: dict[int, int] = {}  # by layer
+
+    def record_layers(self, layers: set[int], serial: int) -> None:
+        self._removal_serials |= dict.fromkeys(self._layers - layers, serial)
+        self._layers = layers
+
+    def get_removed_layers(self, serial: int) -> set[int]:
+        """Return those that an assignment after `serial` has removed, even if they are back."""
+        return {layer for layer, removal in self._removal_serials.items() if removal > serial}
+
+
 @dataclass(eq=False)
 class Member:
     """One control connection of one worker process."""
@@ -75,16 +91,13 @@ class Member:
     probe_index: int = 0
     last_freeze_s: float = -math.inf  # when it reported the end of one
     sleep_s: float = 0.0  # of its last report; a higher value is another sleep
-    sent_replicas: frozenset[int] = frozenset()  # layers assigned with weights and cache
-    sent_weights: frozenset[int] = frozenset()
-    eviction_serials: dict[int, int] = field(default_factory=dict)  # that last reduced a holding
+    sent_weights: SentLayers = field(default_factory=SentLayers)
+    sent_caches: SentLayers = field(default_factory=SentLayers)
 
     def record_sent_holdings(self, holdings: tuple[Holding, ...]) -> None:
-        replicas = frozenset(h.layer for h in holdings if h.has_weights and h.has_cache)
-        weights = frozenset(h.layer for h in holdings if h.has_weights)
-        evicted = (self.sent_replicas - replicas) | (self.sent_weights - weights)
-        self.eviction_serials |= dict.fromkeys(evicted, self.sent_serial)
-        self.sent_replicas, self.sent_weights = replicas, weights
+        serial = self.sent_serial
+        self.sent_weights.record_layers({h.layer for h in holdings if h.has_weights}, serial)
+        self.sent_caches.record_layers({h.layer for h in holdings if h.has_cache}, serial)
 
     def has_acknowledged(self, epoch: int) -> bool:
         stamp = self.report.stamp
@@ -101,12 +114,15 @@ class Member:
         return self.liveness is not Liveness.RESPONSIVE
 
     @property
+    def evicted_caches(self) -> set[int]:
+        """The layers whose replica an assignment has removed since its last report."""
+        return self.sent_caches.get_removed_layers(self.report.assignment_serial)
+
+    @property
     def evicted_layers(self) -> set[int]:
-        """The layers whose weights or replica an assignment has removed since its last report."""
-        reported_serial = self.report.assignment_serial
-        return {
-            layer for layer, serial in self.eviction_serials.items() if serial > reported_serial
-        }
+        """The same for the weights or the replica."""
+        serial = self.report.assignment_serial
+        return self.sent_weights.get_removed_layers(serial) | self.evicted_caches
 
     @property
     def has_frozen_recently(self) -> bool:

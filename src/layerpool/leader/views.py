@@ -158,7 +158,7 @@ class ViewTable:
         self, member: Member, expected_counts: list[int], link_rate: float, vacated_layers: set[int]
     ) -> NodeView:
         """An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut."""
-        report = member.report
+        report, evicted_caches = member.report, member.evicted_caches
         switch = self.switch_map.get_switch(member.name, report.switch)
         return NodeView(
             name=member.name,
@@ -170,7 +170,7 @@ class ViewTable:
             cache_backlogs={
                 layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
                 for layer, count in report.cached_token_counts.items()
-                if count or layer not in vacated_layers
+                if (count or layer not in vacated_layers) and layer not in evicted_caches
             },
             received_weight_bytes={
                 t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"

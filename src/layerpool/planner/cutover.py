@@ -62,8 +62,9 @@ def select_failover(target: Target, is_searching: bool) -> Routes:
     ):
         target.routes = running
         return running
-    plan = target.plan
-    if not snapshot.is_ready(plan, needs_cache=False) or (is_searching and not running.decode):
+    # Only a search on the present copies may give a cache up.
+    is_ready = snapshot.is_ready(target.plan, needs_cache=target.is_outdated)
+    if not is_ready or (is_searching and not running.decode):
         return Routes()
     return Routes() if awaits_copies(target) else target.routes
 
@@ -124,19 +125,24 @@ def _claim_recovery(target: Target, running: Claim) -> tuple[Claim, list[Claim]]
     snapshot, plan = target.snapshot, target.plan
     empty_mask = np.zeros_like(snapshot.is_cached)
     claim = claim_plan(snapshot, plan, is_urgent=True, is_required=False)
-    kept = Claim(running.has_weights & snapshot.is_loaded, running.has_cache, is_urgent=True)
-    last_copies = Claim(empty_mask, snapshot.is_last_copy, is_urgent=True)
+    kept = [  # the cache first, since a disk has the weights
+        Claim(empty_mask, snapshot.is_last_copy, is_urgent=True),
+        Claim(empty_mask, running.has_cache, is_urgent=True),
+        Claim(running.has_weights & snapshot.is_loaded, empty_mask, is_urgent=True),
+    ]
+    if target.is_outdated and snapshot.view.stages:  # the next target may need any of them
+        return claim, [*kept[:2], Claim(empty_mask, snapshot.is_cached), kept[2]]
     if awaits_copies(target):  # a source's memory goes to the target once its copy is complete
         min_capacity = min(snapshot.count_capacity(plan), snapshot.token_count)
         claim = replace(claim, min_capacity=min_capacity)
         sources = Claim(empty_mask, find_copy_sources(snapshot, claim.has_cache), is_urgent=True)
-        return claim, [sources, last_copies, claim, kept]
+        return claim, [sources, kept[0], claim, *kept[1:]]
     # The lost owners may return, so a replay does not evict anything at first.
     is_waiting = not target.routes.decode or (
         not snapshot.is_cached[plan[0], np.arange(plan.shape[1])].all()
         and target.now_s - target.changed_at_s < snapshot.model.parameters.return_timeout_s
     )
-    if target.is_outdated if target.is_exchanging else is_waiting:
-        return claim, [last_copies, kept]
+    if is_waiting and not target.is_exchanging:
+        return claim, kept
     claim = replace(claim, is_required=True)
-    return claim, [claim, last_copies, kept]
+    return claim, [claim, *kept]

@@ -116,6 +116,8 @@ class Target:
         if has_changed := has_event or self.mode is not previous_mode:
             self.changed_at_s = self._progress_at_s = self._transferred_at_s = now_s
             self.is_outdated = True
+        elif previous and self.mode is Mode.RECOVERING and _has_lost_cache(previous, snapshot):
+            has_changed = self.is_outdated = True
         if not self.routes.get_layers().keys() <= snapshot.view.nodes.keys():
             self.routes = Routes()
         self._record_progress()
@@ -231,6 +233,11 @@ class Target:
                 for node in self.snapshot.nodes
             ]
         )
+
+
+def _has_lost_cache(previous: Snapshot, snapshot: Snapshot) -> bool:
+    """Whether a warm copy has gone, on which a search may have counted. The nodes are the same."""
+    return bool((previous.is_cached > snapshot.is_cached).any())
 
 
 def _get_mode(snapshot: Snapshot) -> Mode:
