@@ -81,3 +81,25 @@ def test_copy_keeps_its_standby_source_until_it_is_complete():
         pool.report(cached_token_counts={1: int(ratio * pool.entry_count)})
         pool.list_running_copies([1], [1])
         assert pool.reconciler.get_standby_sources(pool.other) == expected_sources
+
+
+def list_urgent_downloads(pool, other, third=()):
+    pool.list_running_copies(other, third)
+    return [
+        (member.name, holding.layer)
+        for member in (pool.other, pool.third)
+        for holding in pool.reconciler.get_assigned_holdings(member, is_pinned=True)
+        if holding.is_download_urgent
+    ]
+
+
+def test_only_standby_of_a_layer_downloads_its_weights_urgently_and_one_at_a_time():
+    pool = ThreeMembers()
+    assert list_urgent_downloads(pool, [0, 1]) == []  # a cold copy could not take over anyway
+    pool.report(cached_token_counts=dict.fromkeys([0, 1], pool.entry_count))
+    pool.report_download(1)
+    assert list_urgent_downloads(pool, [1, 0]) == [("other", 0)]
+    pool.report(disk_layers=frozenset([0]), transfers=[])
+    assert list_urgent_downloads(pool, [1, 0]) == [("other", 1)]
+    pool.third.report = replace(pool.other.report, disk_layers=frozenset([1]))
+    assert list_urgent_downloads(pool, [1, 0], [1]) == []

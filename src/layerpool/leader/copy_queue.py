@@ -7,6 +7,7 @@ its layer, and a new target discards the bytes of all of them.
 from __future__ import annotations
 
 from collections import Counter, defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass
 from itertools import chain
 
@@ -39,6 +40,9 @@ class CopyQueue:
     def __init__(self, entry_bytes: int, epochs: EpochManager, views: ViewTable) -> None:
         self.deferred_layers: dict[Member, set[int]] = {}
         self.standby_sources: dict[Member, dict[int, str]] = {}  # as in `Assignment`
+        self.urgent_downloads: dict[Member, int] = {}  # the layer, by standby
+        self._urgent_senders: set[str] = set()  # of the running copies that are urgent
+        self._urgent_receivers: set[str] = set()
         self._entry_bytes = entry_bytes
         self._epochs = epochs
         self._views = views
@@ -49,6 +53,7 @@ class CopyQueue:
         nodes, previous = self._views.all_nodes, self._running
         self.deferred_layers, self._running = defaultdict(set), {}
         previous_sources, self.standby_sources = self.standby_sources, defaultdict(dict)
+        self._urgent_senders, self._urgent_receivers = set(), set()
         moves = [move for move in moves if self._is_queued(move, move in previous)]
         if not moves:
             return
@@ -83,6 +88,38 @@ class CopyQueue:
             for end, busy_names in ((source, senders), (name, receivers)):
                 if end and progress.bytes_per_s > MIN_LINK_SHARE * nodes[end].link_bytes_per_s:
                     busy_names.add(end)
+            if _is_urgent(move):
+                self._urgent_senders.update(filter(None, [source]))
+                self._urgent_receivers.add(name)
+
+    def select_urgent_downloads(self, members: Collection[Member]) -> None:
+        """Complete the standbys that have a layer's only other cache, but lack its weights.
+
+        A failover would pause all streams for that download. It follows the urgent copies of
+        cache, whose loss costs more, and precedes all others. The most advanced one goes first.
+        """
+        views, owners = self._views, get_owners(self._epochs.stages)
+        files = {name: view.disk_layers | view.loaded_layers for name, view in views.nodes.items()}
+        standbys = [
+            (member, holding.layer)
+            for member in members
+            if not views.nodes[member.name].is_leaving
+            for warm_layers in [views.get_warm_layers(member)]
+            for holding in member.holdings or ()
+            if holding.has_cache and holding.layer in warm_layers
+            if owners.get(holding.layer, member.name) != member.name
+        ]
+        protected_layers = {layer for member, layer in standbys if layer in files[member.name]}
+        standbys = [(member, layer) for member, layer in standbys if layer not in protected_layers]
+        standbys.sort(key=lambda s: -views.nodes[s[0].name].received_weight_bytes.get(s[1], 0))
+        self.urgent_downloads, senders = {}, set(self._urgent_senders)
+        for member, layer in standbys:
+            sources = [name for name, layers in files.items() if layer in layers]
+            is_busy = member in self.urgent_downloads or member.name in self._urgent_receivers
+            if not (is_busy or layer in protected_layers or senders.issuperset(sources)):
+                self.urgent_downloads[member] = layer
+                protected_layers.add(layer)
+                senders.update(sources if len(sources) == 1 else ())
 
     def _sort_standbys(self, move: Move, holders: list[str], writers: list[str]) -> list[str]:
         """Omit those on a slower path than an owner. One without decode steps delays no token."""
@@ -119,9 +156,7 @@ class CopyQueue:
             ranks[move] = (
                 (move.layer in safe_layers and not is_recovering) or not _is_required(move),
                 move.layer in safe_layers,
-                not any(
-                    h.is_urgent for h in move.destination.holdings or () if h.layer == move.layer
-                ),
+                not _is_urgent(move),
                 not _is_required(move),
                 move not in running,
                 not move.present_bytes,
@@ -141,6 +176,10 @@ class CopyQueue:
 
     def _count_missing_bytes(self, move: Move) -> int:
         return self._views.get_backlog(move.destination.name, move.layer) * self._entry_bytes
+
+
+def _is_urgent(move: Move) -> bool:
+    return any(h.is_urgent for h in move.destination.holdings or () if h.layer == move.layer)
 
 
 def _is_required(move: Move) -> bool:

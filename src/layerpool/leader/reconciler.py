@@ -75,16 +75,22 @@ class Reconciler:
                 member.holdings = decision.holdings.get(name, ())
         self.moves.update_moves(self._members.connected.values(), decision.target)
         self._copies.update_queue(now_s, self.moves.list_moves(), situation is Situation.RECOVERING)
+        self._copies.select_urgent_downloads(healthy.values() if is_serving else ())
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
         """Return what `member` keeps in memory; with `is_pinned`, all that live plans need too."""
         return self._complete_holdings(member, member.holdings, is_pinned)
 
     def get_assigned_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
-        """Return `get_holdings` with the deferred copies, and the files that `member` must keep."""
+        """Return `get_holdings` with the copies' order, and the files that `member` must keep."""
         deferred_layers = self._copies.deferred_layers.get(member, ())
+        urgent_layer = self._copies.urgent_downloads.get(member)
         holdings = tuple(
-            replace(holding, is_deferred=True) if holding.layer in deferred_layers else holding
+            replace(
+                holding,
+                is_deferred=holding.layer in deferred_layers,
+                is_download_urgent=holding.layer == urgent_layer,
+            )
             for holding in self.get_holdings(member, is_pinned)
         )
         return holdings + tuple(

@@ -114,6 +114,7 @@ def claim_replicas(
         yield Claim(second, empty_mask)
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
+        preference += 0.15 * (snapshot.is_loaded | snapshot.is_stored)
         existing = snapshot.select_second_copies(preference) & may_keep_copies[:, None]
         if not is_moving:  # any other node's copy stays only if another one will replace it
             existing &= is_standby_node | second.any(axis=0)
@@ -135,8 +136,12 @@ def claim_replicas(
         yield Claim(empty_mask, target.has_cache & is_other_domain & ~is_protected, is_urgent=True)
         is_protected |= (target.has_cache & is_other_domain).any(axis=0)
         yield Claim(empty_mask, second & ~is_protected, is_repair_urgent, ranks=copy_ranks)
+        # A copy that can take over stays until its replacement has the weights too.
+        is_ready = snapshot.is_cached & (snapshot.is_loaded | snapshot.is_stored) & is_standby_node
+        is_ready &= ~snapshot.get_owner_masks(snapshot.plan)[0]
         for mask in masks:
             yield Claim(empty_mask, mask, ranks=copy_ranks)
+            yield Claim(empty_mask, is_ready & ~(is_ready & (existing | second)).any(axis=0))
             is_due = (
                 snapshot.is_loaded | snapshot.is_cached | (not snapshot.view.demand.running_count)
             )

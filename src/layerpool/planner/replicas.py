@@ -16,6 +16,10 @@ from layerpool.planner.snapshot import Snapshot
 UNSUITABLE_COST = 200.0
 """Of a standby in its owner's failure domain, or without room to take over: 127 s of disk reads."""
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
+MAX_TAKEOVER_SHARE = 1.2  # of the cycle that is left without the owner, for one standby's work
+OVERLOAD_COST = (
+    12.0  # of a whole cycle beyond that; 0.4 of one outweighs a new copy with its weights
+)
 REMOTE_COPY_COST = 5.0  # of a standby on another switch than its owner
 PROMPT_LOAD_RATIO = 0.5  # of a standby's prompt work, which other nodes cannot take at once
 QUEUE_COST_RATIO = 0.4  # of the cost of a copy, for the same time in a queue of other copies
@@ -325,6 +329,12 @@ class _Placer:
         shares = self._shares + self._prompt_shares + counts * self._layer_shares
         costs: FloatArray = np.minimum(
             (shares + self._layer_shares) ** 3 - shares**3, NEW_COPY_COST
+        )
+        # All streams would wait for that node until further copies have spread its layers.
+        speeds = self._is_standby_node / snapshot.model.node_factors
+        max_share = MAX_TAKEOVER_SHARE * speeds.sum() / max(speeds.sum() - speeds[owner], 1e-9)
+        costs += (
+            OVERLOAD_COST * np.maximum(shares + self._layer_shares - max_share, 0) * (counts > 0)
         )
         costs += parameters.standby_latency_cost * self._layer_shares / self._shares.sum()
         is_adjacent: BoolArray = np.zeros(len(counts), np.bool_)

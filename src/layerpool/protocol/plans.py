@@ -29,6 +29,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     is_urgent: bool = False  # service or throughput waits for it: transfer at the full link rate
     has_weights: bool = True  # False: only the cache is in memory; the weights go to the disk
     is_deferred: bool = False  # the copy of the cache waits for other copies on its links
+    is_download_urgent: bool = False  # a failover would wait for these weights
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

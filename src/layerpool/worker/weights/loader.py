@@ -125,9 +125,13 @@ class WeightLoader:
             return Priority(TrafficClass.PREFETCH)
         is_urgent = holding.is_urgent or layer in self._node.owned_layers
         rank = list(self._node.holdings).index(layer) + WEIGHTS_RANK_OFFSET
-        if not holding.has_weights:  # a lost cache costs a replay; lost weights, only a download
-            return Priority(TrafficClass.REPAIR, rank + len(self._node.holdings))
-        return Priority(TrafficClass.URGENT if is_urgent else TrafficClass.REPAIR, rank)
+        if holding.has_weights and is_urgent:
+            return Priority(TrafficClass.URGENT, rank)
+        if holding.is_download_urgent:
+            return Priority(TrafficClass.URGENT, rank + len(self._node.holdings))
+        # A lost cache costs a replay; lost weights, only a download.
+        rank += len(self._node.holdings) * (not holding.has_weights)
+        return Priority(TrafficClass.REPAIR, rank)
 
     def _sort_unloaded_layers(self) -> list[int]:
         """Within a traffic class, started downloads finish first, whatever the order is by now."""
