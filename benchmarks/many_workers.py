@@ -69,6 +69,7 @@ def create_model(layer_count: int, token_cost_ratio: float) -> Path:
         batch_cost_ms=model.batch_cost_ms * ratio,
         token_cost_ms=model.token_cost_ms * ratio * token_cost_ratio,
         context_cost_ms=model.context_cost_ms * ratio * token_cost_ratio,
+        layer_cost_factors={},
     )
     return get_cached_model(table, SCALE)
 
