@@ -22,6 +22,7 @@ from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.scheduler.states import SequenceStateError
 from layerpool.store.interface import StoreUnavailableError
+from layerpool.transport.connection import KEEP_ALIVE_INTERVAL_S, MAX_SILENT_INTERVAL_COUNT
 from layerpool.worker import memory
 from layerpool.worker.node import WorkerNode
 from tests.simulation.model import ENTRY_BYTES, FULL_LAYER_BYTES, LAYER_BYTES
@@ -31,6 +32,8 @@ MAX_REFUSAL_DELAY_S = 2.5  # failure detection, a brief quarantine and two repor
 MAX_OUTAGE_AFTER_FAULT_S = 30.0
 MIN_MEMORY_SHORTAGE_S = 25.0
 MAX_PROMPT_RETENTION_S = 2.0
+DEAD_CONNECTION_TIMEOUT_S = (MAX_SILENT_INTERVAL_COUNT + 2) * KEEP_ALIVE_INTERVAL_S
+"""A simulated host resets no connection after a power loss, so its peers need this long."""
 
 
 def get_term(plan):
@@ -202,9 +205,12 @@ class InvariantChecker:
             rows = [r for b in scheduler.in_flight.values() if b.route for r in b.rows]
             for reader in rows + [s for s in scheduler.admitted.values() if s.needs_handover]:
                 needed_ids.update(dict(reader.prefix), [reader.sequence_id])
+        members = {name for leader in pool.leaders for name in leader.controller.members.connected}
         for node in filter(None, (machine.node for machine in pool.workers)):
             if not node.cache.layers.keys().isdisjoint(node.caches.prompts.layers):
                 self._fail("prompt cache", f"{node.name} has a layer in both caches")
+            if node.name not in members and now_s < self._fault_s + DEAD_CONNECTION_TIMEOUT_S:
+                continue
             for key in ((node, key) for key in node.caches.prompts.indexes.keys() - needed_ids):
                 unneeded_since_s[key] = since_s = self._unneeded_since_s.get(key, now_s)
                 if (
