@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from layerpool.leader.copy_queue import RATE_WINDOW_S
 from layerpool.leader.members import Member
-from layerpool.leader.reconciler import Situation
 from layerpool.planner.interface import Decision, Routes
 from layerpool.protocol.plans import Holding, Stage
 from tests.leader.test_reconciler import ALL_LAYERS, ENTRY_BYTES, RUNNING, TwoMembers
@@ -23,13 +22,13 @@ class ThreeMembers(TwoMembers):
             link_rate = self.entry_count * ENTRY_BYTES / 10
             member.report = replace(member.report, link_bytes_per_s=link_rate)
 
-    def list_running_copies(self, other, third=(), target=RUNNING, situation=Situation.SERVING):
+    def list_running_copies(self, other, third=(), target=RUNNING, is_recovering=False):
         healthy = self.members.update_healthy_members(self.now_s)
-        self.views.update_views(self.now_s, healthy, situation is not Situation.SERVING)
+        self.views.update_views(self.now_s, healthy, is_recovering)
         layers = {"owner": sorted(ALL_LAYERS), "other": other, "third": third}
         holdings = {name: tuple(map(Holding, values)) for name, values in layers.items()}
         decision = Decision(True, holdings, target=target)
-        self.reconciler.reconcile_holdings(self.now_s, decision, healthy, situation)
+        self.reconciler.reconcile_holdings(self.now_s, decision, healthy, is_recovering)
         return [
             (member.name, holding.layer)
             for member in (self.other, self.third)
@@ -61,7 +60,7 @@ def test_stalled_copy_continues_and_holds_no_other_back():
 
 def test_other_copies_leave_the_links_of_a_recovery_alone():
     pool = ThreeMembers()
-    assert pool.list_running_copies([1, 2], [0], TARGET, Situation.RECOVERING) == [("other", 2)]
+    assert pool.list_running_copies([1, 2], [0], TARGET, is_recovering=True) == [("other", 2)]
 
 
 def test_warm_standby_sends_a_copy_while_the_owner_sends_another():

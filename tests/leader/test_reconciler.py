@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Exclusion, Member, MemberTable
 from layerpool.leader.moves import Content
-from layerpool.leader.reconciler import CATCH_UP_TIMEOUT_S, Reconciler, Situation
+from layerpool.leader.reconciler import CATCH_UP_TIMEOUT_S, Reconciler
 from layerpool.leader.views import ViewTable
 from layerpool.models.interface import LayerFile
 from layerpool.planner.interface import Decision, Routes
@@ -84,25 +84,23 @@ class TwoMembers:
     def report_download(self, size_bytes):
         self.report(transfers=[Transfer(0, "weights", "owner", size_bytes, WEIGHT_BYTES)])
 
-    def decide(self, holdings, target=RUNNING, situation=Situation.SERVING, fits=True):
+    def decide(self, holdings, target=RUNNING, is_recovering=False, fits=True):
         """Return the state of each move, by layer and content."""
         healthy = self.members.update_healthy_members(self.now_s)
-        self.views.update_views(self.now_s, healthy, situation is not Situation.SERVING)
+        self.views.update_views(self.now_s, healthy, is_recovering)
         owned = tuple(map(Holding, sorted(ALL_LAYERS))) if fits else ()
         decision = Decision(fits, {"owner": owned, "other": tuple(holdings)}, target=target)
-        self.reconciler.reconcile_holdings(self.now_s, decision, healthy, situation)
+        self.reconciler.reconcile_holdings(self.now_s, decision, healthy, is_recovering)
         moves = self.reconciler.moves.list_moves()
         return {(move.layer, move.content.value): move.state.value for move in moves}
 
 
-def test_holdings_stay_while_the_model_does_not_fit_or_an_owner_may_return():
+def test_holdings_stay_while_the_model_does_not_fit():
     pool = TwoMembers()
     pool.decide([Holding(0)])
     pool.decide([], fits=False)
     assert pool.other.holdings == (Holding(0),)
-    pool.decide([Holding(1)], situation=Situation.AWAITING_OWNER)
-    assert pool.other.holdings == (Holding(0),)
-    pool.decide([Holding(1)], situation=Situation.RECOVERING)
+    pool.decide([Holding(1)], is_recovering=True)
     assert pool.other.holdings == (Holding(1),)
 
 
@@ -144,7 +142,7 @@ def test_stopped_owner_keeps_its_cache_during_a_recovery():
     pool = TwoMembers()
     pool.decide([])
     pool.owner.report = replace(pool.owner.report, is_paused=True, is_stopped=True)
-    pool.decide([], situation=Situation.RECOVERING)
+    pool.decide([], is_recovering=True)
     assert len(pool.owner.holdings) == LAYER_COUNT
     pool.decide([])
     assert pool.owner.holdings == ()

@@ -4,6 +4,7 @@ import pytest
 
 from layerpool.leader import transitions
 from layerpool.leader.members import Liveness
+from layerpool.leader.reconciler import Reconciler
 from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.simulation.clock import InvariantError
@@ -114,6 +115,27 @@ def test_long_replay_waits_for_a_suspect_owner(monkeypatch, long_suspect_delay, 
     monkeypatch.setattr(Scheduler, "resume_sequences", record_replay)
     SilentWorkerPool(seed, "off", is_host_up=True).run()
     assert not any(replay_flags)
+
+
+def test_holdings_stay_while_a_recovery_waits_for_a_suspect_owner(monkeypatch, long_suspect_delay):
+    transitions_class, waiting_times_s, reconciled_times_s = transitions.PlanTransitions, [], []
+    awaits_suspect_owner = transitions_class._awaits_suspect_owner
+    reconcile_holdings = Reconciler.reconcile_holdings
+
+    def record_wait(instance, now_s):
+        is_waiting = awaits_suspect_owner(instance, now_s)
+        waiting_times_s.extend([now_s] * is_waiting)
+        return is_waiting
+
+    def record_reconciliation(reconciler, now_s, *arguments):
+        reconciled_times_s.append(now_s)
+        reconcile_holdings(reconciler, now_s, *arguments)
+
+    monkeypatch.setattr(transitions_class, "_awaits_suspect_owner", record_wait)
+    monkeypatch.setattr(Reconciler, "reconcile_holdings", record_reconciliation)
+    SilentWorkerPool(SEEDS[0], "off", is_host_up=True).run()
+    assert waiting_times_s
+    assert set(waiting_times_s).isdisjoint(reconciled_times_s)
 
 
 def test_replay_does_not_wait_for_an_unreachable_owner(long_suspect_delay):

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from enum import Enum
-
 from msgspec.structs import replace
 
 from layerpool.leader.copy_queue import CopyQueue
@@ -19,17 +17,6 @@ from layerpool.scheduler.scheduler import Scheduler
 
 CATCH_UP_TIMEOUT_S = 20.0
 """For the caches of a worker that returns. Meanwhile it fetches no other layer."""
-
-
-class Situation(Enum):
-    """What the pipeline does when the planner decides."""
-
-    SERVING = "serving"
-    RECOVERING = "recovering"
-    # The preparation of a replay may evict cache that the return of a suspect owner would need.
-    AWAITING_OWNER = "awaiting owner"
-    # Excluded members have just been admitted, so no plan or assignment follows this decision.
-    READMITTING = "readmitting"
 
 
 class Reconciler:
@@ -58,14 +45,11 @@ class Reconciler:
         member.holdings = ()
 
     def reconcile_holdings(
-        self, now_s: float, decision: Decision, healthy: dict[str, Member], situation: Situation
+        self, now_s: float, decision: Decision, healthy: dict[str, Member], is_recovering: bool
     ) -> None:
         """Set each connected member's holdings. `decision` is for the members in `healthy`."""
-        if situation is Situation.AWAITING_OWNER:
-            return
-        is_serving = situation is Situation.SERVING
-        returning = self._find_returning_members(now_s, healthy) if is_serving else ()
-        released = self._find_released_members(decision, healthy, situation)
+        returning = () if is_recovering else self._find_returning_members(now_s, healthy)
+        released = self._find_released_members(decision, healthy, is_recovering)
         for name, member in self._members.connected.items():
             if member in released:
                 member.holdings = ()
@@ -74,8 +58,8 @@ class Reconciler:
             elif name in healthy and self._follows_decision(member, decision):
                 member.holdings = decision.holdings.get(name, ())
         self.moves.update_moves(self._members.connected.values(), decision.target)
-        self._copies.update_queue(now_s, self.moves.list_moves(), situation is Situation.RECOVERING)
-        self._copies.select_urgent_downloads(healthy.values() if is_serving else ())
+        self._copies.update_queue(now_s, self.moves.list_moves(), is_recovering)
+        self._copies.select_urgent_downloads(() if is_recovering else healthy.values())
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
         """Return what `member` keeps in memory; with `is_pinned`, all that live plans need too."""
@@ -128,15 +112,13 @@ class Reconciler:
         return returning
 
     def _find_released_members(
-        self, decision: Decision, healthy: dict[str, Member], situation: Situation
+        self, decision: Decision, healthy: dict[str, Member], is_recovering: bool
     ) -> set[Member]:
         """Return the draining members that the planner does not see, and so never releases."""
-        if situation is Situation.READMITTING:
-            return set()
         members = self._members
         unhealthy = (member for name, member in members.connected.items() if name not in healthy)
         drained = set(filter(members.is_drained, unhealthy))
-        if situation is Situation.RECOVERING and decision.fits:  # stopped owners send their cache
+        if is_recovering and decision.fits:  # stopped owners send their cache
             return {member for member in drained if not member.report.owned_layers}
         return drained.union(
             member

@@ -11,7 +11,6 @@ from layerpool.leader.epochs import MAX_LIVE_PLAN_COUNT
 from layerpool.leader.failure_reasons import restate_failure
 from layerpool.leader.failures import FailureDetector
 from layerpool.leader.members import Member
-from layerpool.leader.reconciler import Situation
 from layerpool.leader.sequence_state import SequenceStateSender
 from layerpool.leader.term import Phase, Term
 from layerpool.planner.interface import Decision
@@ -171,20 +170,15 @@ class PlanTransitions:
         decision = term.placement.decide_placement(now_s, healthy, is_recovering)
         term.capacity.record_decision(decision)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
-        if is_costly and term.members.end_avoidable_exclusions(now_s):
-            situation = Situation.READMITTING
-        elif is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
-            situation = Situation.AWAITING_OWNER
-        else:
-            situation = Situation.RECOVERING if is_recovering else Situation.SERVING
-        term.reconciler.reconcile_holdings(now_s, decision, healthy, situation)
+        is_void = is_costly and term.members.end_avoidable_exclusions(now_s)
         self.has_enough_memory = decision.fits or term.members.is_detour_expected(now_s)
-        if situation is Situation.READMITTING:
+        if is_void:
             candidates = term.members.list_candidate_owners()
             self.has_enough_memory |= term.members.can_hold_model(candidates)
             return False
-        if situation is Situation.AWAITING_OWNER:
-            return True
+        if is_recovering and decision.loses_cache and self._awaits_suspect_owner(now_s):
+            return True  # the preparation of a replay may evict cache that its return would need
+        term.reconciler.reconcile_holdings(now_s, decision, healthy, is_recovering)
         self._apply_decision(now_s, decision, healthy)
         if decision.needs_stop and not term.scheduler.admitted and term.port.is_lease_valid():
             term.enter_phase(now_s, Phase.RECOVERING)

@@ -59,7 +59,7 @@ class PlannerParameters:
     drain_timeout_s: float = 70.0  # the same for a drained one
     drain_copy_timeout_s: float = 100.0  # for the second copies that a drained node holds
     stall_timeout_s: float = 12.0  # after which a target without progress evicts, or is abandoned
-    return_timeout_s: float = 4.0  # a recovery waits this long for an owner or a stalled copy
+    return_timeout_s: float = 4.0  # after a change of nodes, a replay evicts nothing this long
 
     # Replicas. Their costs are cubes of a standby's busy share after its owner's loss.
     max_copy_count: int = 3  # of a layer's cache, with that of its decode owner
