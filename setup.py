@@ -1,6 +1,7 @@
 """Builds the kernel library of the llama backend. All other metadata is in pyproject.toml."""
 
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from glob import glob
 
 SOURCE_DIRECTORY = "src/layerpool/models/llama/native"
@@ -8,7 +9,8 @@ SOURCE_DIRECTORY = "src/layerpool/models/llama/native"
 
 def list_compile_arguments(platform):
     # Contraction would fuse a * b + c on some instruction sets only, and change the bits.
-    arguments = ["-O3", "-ffp-contract=off", "-fvisibility=hidden"]
+    # -g0 overrides Python's -g, which makes the library ten times as large.
+    arguments = ["-O3", "-g0", "-ffp-contract=off", "-fvisibility=hidden"]
     # GCC for Windows aligns the stack to 16 bytes only, but stores larger vectors on it.
     return [*arguments, "-Wa,-muse-unaligned-vector-move" if platform == "win32" else "-pthread"]
 
@@ -23,6 +25,18 @@ def run_setup():
 
     class BuildLibrary(build_ext):
         """Builds a plain C library for ctypes, so one wheel serves every Python version."""
+
+        def build_extension(self, extension):
+            """setuptools compiles the sources of one extension one after another."""
+            compile_sources = self.compiler.compile
+
+            def compile_in_parallel(sources, **options):
+                with ThreadPoolExecutor() as executor:
+                    results = executor.map(lambda path: compile_sources([path], **options), sources)
+                    return [path for paths in results for path in paths]
+
+            self.compiler.compile = compile_in_parallel
+            super().build_extension(extension)
 
         def get_export_symbols(self, extension):
             return []
