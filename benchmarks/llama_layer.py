@@ -3,7 +3,8 @@
 Example: taskset -c 2 python benchmarks/llama_layer.py llama-70b Q4_K Q4_8 --tokens 1 16 256
 
 The weight types and the peak loop run alternately on one thread, and are timed in CPU time.
-`LAYERPOOL_INSTRUCTION_SET` selects the kernels. It needs x86-64 and a C compiler.
+`LAYERPOOL_INSTRUCTION_SET` selects the kernels, and a suffix such as `:F16` the cache type.
+It needs x86-64 and a C compiler.
 """
 
 import argparse
@@ -50,7 +51,7 @@ def select_peak_loop(library, instruction_set, weight_type):
     name = "fma"
     if weight_type.startswith("Q"):
         name = "vnni" if has_extension else "bytes"
-    elif (weight_type, instruction_set) == ("BF16_PAIRS", "avx512_bf16"):
+    elif weight_type.startswith("BF16_PAIRS") and instruction_set == "avx512_bf16":
         name = "bfloat16"
     function = getattr(library, f"run_{name}_{512 if '512' in instruction_set else 256}")
     function.restype = ctypes.c_int64
@@ -72,10 +73,12 @@ def generate_rows(section):
 class TimedLayer:
     def __init__(self, shape_name, weight_type, kernels):
         sizes = dict(zip(SIZE_NAMES, SHAPES[shape_name], strict=True))
+        weight_type, _, cache_type = weight_type.partition(":")
         self.config = LlamaConfig(
             format_version=3,
             weight_type=weight_type.removesuffix("_PAIRS"),
             input_type="BF16" if weight_type == "BF16_PAIRS" else "F32",
+            cache_type=cache_type or ("I16" if weight_type in ("Q4_8", "BF16_PAIRS") else "F16"),
             layer_count=1,
             vocabulary_size=1,
             normalization_epsilon=1e-5,
@@ -125,7 +128,7 @@ def measure_peak_rate(loop):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shape", choices=SHAPES)
-    parser.add_argument("weight_types", nargs="+", help="such as Q4_8, Q8_0, BF16 or BF16_PAIRS")
+    parser.add_argument("weight_types", nargs="+", help="such as Q4_8, BF16_PAIRS or Q4_8:F16")
     parser.add_argument("--tokens", type=int, nargs="+", default=[1, 16, 256])
     parser.add_argument("--position", type=int, default=0, help="of the first token")
     parser.add_argument("--decode", action="store_true", help="one token of each sequence")
@@ -134,14 +137,16 @@ def main():
     kernels, library = Kernels(1), load_peak_loops()
     layers = {name: TimedLayer(arguments.shape, name, kernels) for name in arguments.weight_types}
     for token_count in arguments.tokens:
-        config = layers[arguments.weight_types[0]].config
-        batch = create_batch(config, token_count, arguments.position, arguments.decode)
+        batches = {
+            name: create_batch(layer.config, token_count, arguments.position, arguments.decode)
+            for name, layer in layers.items()
+        }
         rounds = {name: [] for name in layers}
         for _ in range(arguments.rounds):
             for name, layer in layers.items():
                 loop = select_peak_loop(library, kernels.instruction_set, name)
                 rate = measure_peak_rate(loop)
-                duration_s = layer.time_forward_s(*batch)
+                duration_s = layer.time_forward_s(*batches[name])
                 rate = max(rate, measure_peak_rate(loop))
                 share = layer.count_operations(token_count) / duration_s / rate
                 rounds[name].append((1e3 * duration_s, 100 * share, rate / 1e9))

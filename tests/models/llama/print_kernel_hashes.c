@@ -17,7 +17,8 @@ int normalize_rows(void *, const float *, const float *, float *, int64_t, int64
 int gate_rows(void *, const float *, float *, int64_t, int64_t);
 int fit_steps(void *, const float *, const float *, float *, int64_t, int64_t);
 int attend_tokens(void *, float *, uint16_t *, const float *, const int64_t *, const int64_t *,
-                  const int32_t *, float *, int64_t, int64_t, int64_t, int64_t, int64_t, int64_t);
+                  const int32_t *, float *, int64_t, int64_t, int64_t, int64_t, int64_t, int64_t,
+                  int64_t);
 
 enum { ROW_COUNT = 45, COLUMN_COUNT = 70, DEPTH = 800, FORMAT_COUNT = 8, SIZE = 1 << 18 };
 
@@ -84,16 +85,23 @@ int main(int argument_count, char **arguments) {
     print_hash("fit", 0, status, outputs, 41 * DEPTH / 32 * 2 * sizeof(float));
 
     int64_t rows[ROW_COUNT] = {0}, positions[ROW_COUNT];
-    int32_t block_table[] = {1, 0};
+    int32_t block_table[] = {1, 2, 0};
     float frequencies[64];
-    for (int index = 0; index < ROW_COUNT; index++) positions[index] = index;
     for (int index = 0; index < 64; index++) frequencies[index] = 1.0f / (1 + index * index);
-    for (int head_size = 32; head_size <= 128; head_size *= 2) {
+    for (int variant = 0; variant < 6; variant++) {
+        int head_size = 32 << variant % 3, cache_type = variant / 3;
         for (int index = 0; index < SIZE; index++) projections[index] = inputs[index] / 4;
-        status = attend_tokens(context, projections, cache, frequencies, rows, positions,
-                               block_table, outputs, ROW_COUNT, 2, 2, 4, 2, head_size);
-        print_hash("attend", head_size, status, outputs, ROW_COUNT * 4 * head_size * sizeof(float));
-        print_hash("cache", head_size, status, cache, sizeof(cache));
+        status = 0;
+        for (int start = 0; start <= 2 * ROW_COUNT; start += ROW_COUNT) { /* two chunks, one token */
+            for (int index = 0; index < ROW_COUNT; index++) positions[index] = start + index;
+            status |= attend_tokens(context, projections + start * 8 * head_size, cache, frequencies,
+                                    rows, positions, block_table, outputs + start * 4 * head_size,
+                                    start < 2 * ROW_COUNT ? ROW_COUNT : 1, 3, 3, 4, 2, head_size,
+                                    cache_type);
+        }
+        print_hash("attend", variant, status, outputs,
+                   (2 * ROW_COUNT + 1) * 4 * head_size * sizeof(float));
+        print_hash("cache", variant, status, cache, sizeof(cache));
     }
     destroy_context(context);
     return 0;

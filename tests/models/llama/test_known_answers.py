@@ -22,12 +22,13 @@ KNOWN_ANSWERS = {
     ("Llama", "Q4_0"): "e14dae8fef94aac28699cdf9",
     ("Qwen2", "Q8_0"): "31a1e390e61fb98361884da7",
     ("Llama", "Q4_8"): "1f7c5d439ca444d8eea3a1a0",
+    ("Llama", "Q4_8:I16"): "dfd3a52f51c26fcbee87d439",
     ("Qwen3", "Q4_K"): "fb2b8e1e425caa81828b1a0f",
 }
 MODEL_DIGESTS = {
     None: "7360bc6624f75412a96afb20",  # as in 0.1.0
     "int8": "385673e7d4ce8b6e41a850e2",
-    "int4": "96e7ed3bda59cef04e11d65e",  # format version 3
+    "int4": "c92116e3a46581f35dc176c0",  # format version 3
 }
 
 
@@ -35,13 +36,14 @@ def list_thread_ids():
     return {thread.id for thread in psutil.Process().threads()}
 
 
-@pytest.mark.parametrize(("architecture", "weight_type"), KNOWN_ANSWERS)
-def test_arithmetic_is_unchanged(architecture, weight_type):
+@pytest.mark.parametrize(("architecture", "types"), KNOWN_ANSWERS)
+def test_arithmetic_is_unchanged(architecture, types):
     config = create_config(parse_settings(QUANTIZABLE_SETTINGS | select_architecture(architecture)))
-    config = msgspec.structs.replace(config, weight_type=weight_type)
+    fields = dict(zip(("weight_type", "cache_type"), types.split(":"), strict=False))
+    config = msgspec.structs.replace(config, **fields)
     for instruction_set in list_instruction_sets():
         answer = LlamaBackend(config, Kernels(2, instruction_set)).compute_known_answer()
-        assert answer.startswith(KNOWN_ANSWERS[architecture, weight_type]), instruction_set
+        assert answer.startswith(KNOWN_ANSWERS[architecture, types]), instruction_set
 
 
 def test_changed_thread_count_replaces_the_pool_and_keeps_the_arithmetic():

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -19,6 +19,8 @@ MAX_EXPERT_COUNT = 4096
 ROUTER_TENSOR_SUFFIX = "mlp.gate.weight"
 
 InputType = Literal["F32", "BF16"]
+CacheType = Literal["F16", "I16"]
+CACHE_TYPES = get_args(CacheType)  # in the order of native/jobs.h
 
 
 def is_quantizable(tensor_name: str, shape: tuple[int, ...]) -> bool:
@@ -48,15 +50,20 @@ class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     expert_count: int = 0  # of each layer; 0 in a dense model
     active_expert_count: int = 0  # that each token selects
     normalizes_expert_shares: bool = False  # so that those of a token's experts add up to 1
+    cache_type: CacheType = "F16"  # also selects the arithmetic of attention
 
     def get_tensor_type(self, tensor_name: str, shape: tuple[int, ...]) -> WeightType:
         is_float32 = self.weight_type in QUANTIZED_TYPES and not is_quantizable(tensor_name, shape)
         return self.tensor_types.get(tensor_name, "F32" if is_float32 else self.weight_type)
 
     @property
+    def has_q4_8(self) -> bool:
+        return "Q4_8" in (self.weight_type, *self.tensor_types.values())
+
+    @property
     def min_format_version(self) -> int:
-        has_q4_8 = "Q4_8" in (self.weight_type, *self.tensor_types.values())
-        if self.expert_count or self.query_scale is not None or has_q4_8:
+        has_new_types = self.has_q4_8 or self.cache_type != "F16"
+        if self.expert_count or self.query_scale is not None or has_new_types:
             return 3
         has_extension = self.tensor_types or self.has_projection_bias or self.has_head_norm
         return 2 if has_extension or self.weight_type not in ("BF16", "F16") else 1
@@ -67,4 +74,6 @@ class LlamaConfig(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
 
     @property
     def cache_bytes_per_token(self) -> int:
-        return 2 * 2 * self.key_head_count * self.head_size  # float16 keys and values
+        """16-bit keys and values. Integers have two float32 scales a head, in whole cache lines."""
+        scale_bytes = -(-8 * self.key_head_count // 64) * 64 if self.cache_type == "I16" else 0
+        return 2 * 2 * self.key_head_count * self.head_size + scale_bytes

@@ -57,6 +57,9 @@ def select_config(
         and (is_quantizable(name, shape) or weight_type not in QUANTIZED_TYPES)
     }
     config = msgspec.structs.replace(config, tensor_types=tensor_types)
+    # The other imports keep float16, so that a new one still equals that of an existing pool.
+    if config.has_q4_8 or input_type == "BF16":
+        config = msgspec.structs.replace(config, cache_type="I16")
     return msgspec.structs.replace(config, format_version=config.min_format_version)
 
 

@@ -13,7 +13,7 @@ from layerpool.models.checksums import CheckedRows
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, YieldCallback
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.buffers import PROJECTION_NAMES, create_buffer_layout
-from layerpool.models.llama.config import MAX_HEAD_SIZE, LlamaConfig
+from layerpool.models.llama.config import CACHE_TYPES, MAX_HEAD_SIZE, LlamaConfig
 from layerpool.models.llama.kernels import Kernels, get_address, read_address
 from layerpool.models.llama.matrices import NativeMatrix
 from layerpool.models.llama.weights import FloatArray, WeightType, decode_vectors
@@ -50,6 +50,7 @@ class _NativeDecoder(ctypes.Structure):
         ("vector_bytes", ctypes.c_int64),
         *((name, ctypes.c_int64) for name in ("query_head_count", "key_head_count", "head_size")),
         ("epsilon", ctypes.c_float),
+        ("cache_type", ctypes.c_int32),
     )
 
 
@@ -115,6 +116,7 @@ class Decoder:
             query_head_count=query_head_count,
             key_head_count=config.key_head_count,
             head_size=head_size,
+            cache_type=CACHE_TYPES.index(config.cache_type),
             epsilon=config.normalization_epsilon,
             vectors=self._vectors.data.ctypes.data,
             vector_checksum=int(self._vectors.checksums[0]),

@@ -61,7 +61,7 @@ def _declare_functions(library: ctypes.CDLL) -> None:
     library.multiply_matrix.argtypes = [pointer] * 5 + [integer] * 2
     library.normalize_rows.argtypes = [pointer] * 4 + [integer] * 2 + [ctypes.c_float]
     library.gate_rows.argtypes = [pointer] * 3 + [integer] * 2
-    library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 6
+    library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 7
     library.run_layer.argtypes = [pointer] * 8 + [integer]
     library.run_preemptible_layer.argtypes = [
         *library.run_layer.argtypes,

@@ -5,6 +5,7 @@
 #include "library.h"
 
 #define TASK_QUERY_COUNT 16 /* unless one key-value head has more */
+#define MAX_INTEGER_TILE_COUNT 4 /* of a task on CACHE_INT16; they share each read of the cache */
 
 /* A head's keys are an entry apart, often a page or more, so that each read of one misses the TLB.
  * A prompt chunk whose tiles would read them repeatedly first copies them into one array. */
@@ -31,7 +32,18 @@ static bool has_valid_blocks(const AttentionJob *job, int64_t first, int64_t cou
 }
 
 static int64_t get_task_token_count(const AttentionJob *job) {
-    return get_maximum(1, TILED_QUERY_COUNT * job->key_head_count / job->query_head_count);
+    return get_maximum(1, job->task_query_count * job->key_head_count / job->query_head_count);
+}
+
+/* Returns the scratch size of a task with query_count queries for each of head_count heads. */
+static int64_t get_scratch_size(const AttentionJob *job, int64_t head_count, int64_t query_count,
+                                int64_t key_count) {
+    if (job->cache_type == CACHE_INT16)
+        return head_count * count_state_rows(job) *
+               round_up(query_count, query_count < MIN_NARROW_TILE_QUERY_COUNT ? 1 : TILED_QUERY_COUNT);
+    /* A tile pads its queries to whole vectors, and reads a few scores beyond the last key's. */
+    return round_up(head_count * query_count, REDUCTION_LANE_COUNT) *
+           (round_up(key_count, KEY_GROUP_SIZE) + 1);
 }
 
 /* Appends the tasks of range, each with up to max_head_count heads, and sizes their scratch memory. */
@@ -50,11 +62,9 @@ static void append_tasks(AttentionJob *job, AttentionTask range, int64_t max_hea
                 range.first_token + token, count, range.first_head + head,
                 get_minimum(head_count, range.head_count - head)};
         }
-    /* A tile pads its queries to whole vectors, and reads a few scores beyond the last key's. */
-    int64_t query_count = round_up(head_count * token_count * group_size, REDUCTION_LANE_COUNT);
-    int64_t key_count =
-        round_up(job->token_positions[range.first_token] + range.token_count, KEY_GROUP_SIZE);
-    job->scratch_size = get_maximum(job->scratch_size, query_count * (key_count + 1));
+    int64_t key_count = job->token_positions[range.first_token] + range.token_count;
+    job->scratch_size = get_maximum(
+        job->scratch_size, get_scratch_size(job, head_count, token_count * group_size, key_count));
 }
 
 /* One task copies one block. */
@@ -115,7 +125,8 @@ static Status attend_sequences(Context *context, AttentionJob *job, int64_t toke
     int64_t max_head_count = get_maximum(1, token_count * job->key_head_count / context->thread_count);
     for (int64_t first = 0, count; first < token_count; first += count) {
         count = count_sequence_tokens(job, first, token_count);
-        if (count * job->query_head_count >= MIN_GATHERED_QUERY_COUNT * job->key_head_count &&
+        if (job->cache_type == CACHE_FLOAT16 &&
+            count * job->query_head_count >= MIN_GATHERED_QUERY_COUNT * job->key_head_count &&
             job->token_positions[first] + count >= MIN_GATHERED_KEY_COUNT)
             RETURN_IF_FAILED(attend_gathered_heads(context, *job, first, count));
         else
@@ -129,14 +140,18 @@ EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cach
                             const int64_t *token_positions, const int32_t *block_tables,
                             float *output, int64_t token_count, int64_t block_count,
                             int64_t table_width, int64_t query_head_count, int64_t key_head_count,
-                            int64_t head_size) {
+                            int64_t head_size, int64_t cache_type) {
     if (!token_count) return STATUS_OK;
     AttentionJob job = {
         .projections = projections, .cache = cache, .frequencies = frequencies, .output = output,
         .token_rows = token_rows, .token_positions = token_positions, .block_tables = block_tables,
         .table_width = table_width, .query_head_count = query_head_count,
-        .key_head_count = key_head_count, .head_size = head_size,
+        .key_head_count = key_head_count, .head_size = head_size, .cache_type = cache_type,
     };
+    int64_t tile_count = /* at least four tasks a thread where possible, to balance the load */
+        token_count * query_head_count / (4 * context->thread_count * TILED_QUERY_COUNT);
+    int64_t max_tile_count = cache_type == CACHE_INT16 ? MAX_INTEGER_TILE_COUNT : 1;
+    job.task_query_count = TILED_QUERY_COUNT * get_maximum(1, get_minimum(tile_count, max_tile_count));
     for (int64_t first = 0, count; first < token_count; first += count) {
         count = count_sequence_tokens(&job, first, token_count);
         if (!has_valid_blocks(&job, first, count, block_count)) return STATUS_INVALID_BLOCK;

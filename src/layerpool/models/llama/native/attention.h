@@ -2,9 +2,12 @@
  *
  * A token always reads keys and values from the float16 cache, its own included, and its softmax
  * spans the whole context at once. Its result is therefore independent of chunk boundaries.
+ * integer_attention.h has the order for CACHE_INT16.
  */
 
 #define MAX_FLOAT16 65504.0f
+
+#include "integer_cache.h"
 
 /* Taylor series in float64, because libm's sin and cos differ between systems. angle >= 0. */
 static void compute_rotations(const float *frequencies, int64_t count, float position,
@@ -23,9 +26,12 @@ static void compute_rotations(const float *frequencies, int64_t count, float pos
     }
 }
 
+INLINE int64_t get_projection_size(const AttentionJob *job) {
+    return (job->query_head_count + 2 * job->key_head_count) * job->head_size;
+}
+
 INLINE float *get_projections(const AttentionJob *job, int64_t token) {
-    int64_t head_count = job->query_head_count + 2 * job->key_head_count;
-    return job->projections + token * head_count * job->head_size;
+    return job->projections + token * get_projection_size(job);
 }
 
 /* Rotates one token's queries and keys in place, and writes its cache entry. */
@@ -45,6 +51,10 @@ static void store_token(const void *argument, int64_t token, int thread_index) {
     }
     const float *source = projections + job->query_head_count * job->head_size;
     uint16_t *entry = get_cache_entry(job, job->token_rows[token], position);
+    if (job->cache_type == CACHE_INT16) {
+        store_integer_entry(job, projections, entry);
+        return;
+    }
     for (int64_t index = 0; index < get_entry_size(job); index += LANE_COUNT)
         store_float16(entry + index, clamp_vector(load_vector(source + index), MAX_FLOAT16));
 }
@@ -178,12 +188,15 @@ INLINE void run_attention_task(const AttentionJob *job, const AttentionTask *tas
 
 #include "attention_tiles.h"
 
+#include "integer_attention.h"
+
 static void attend_tokens(const void *argument, int64_t task_index, int thread_index) {
     const AttentionJob *job = argument;
     const AttentionTask *task = &job->tasks[task_index];
     float *scores = job->scratch + thread_index * job->scratch_size;
     int64_t query_count = task->token_count * job->query_head_count / job->key_head_count;
-    if (query_count >= MIN_TILED_QUERY_COUNT || job->gathered.head_count)
+    if (job->cache_type == CACHE_INT16) run_integer_task(job, task, scores);
+    else if (query_count >= MIN_TILED_QUERY_COUNT || job->gathered.head_count)
         run_tiled_task(job, task, scores);
     /* A constant head size lets the compiler unroll the inner loops. */
     else if (job->head_size == 64) run_attention_task(job, task, scores, 64);

@@ -9,7 +9,7 @@
 #define SCORE_KEY_COUNT (LANE_COUNT == 8 ? 4 : 8)  /* AVX2 has 16 registers */
 #define VALUE_QUERY_COUNT 6                        /* in one tile of outputs */
 #define VALUE_VECTOR_COUNT (LANE_COUNT == 8 ? 2 : 4)
-#define MIN_TILED_QUERY_COUNT (LANE_COUNT == 16 ? 12 : 6)
+#define MIN_TILED_QUERY_COUNT (LANE_COUNT == 16 ? 12 : MIN_NARROW_TILE_QUERY_COUNT)
 
 /* Up to TILED_QUERY_COUNT queries in ascending position, padded to whole vectors. */
 typedef struct {

@@ -10,7 +10,7 @@
 BEGIN_TARGET("avx2,fma,f16c,avxvnni")
 #define INSTRUCTION_SET avx2_vnni_instruction_set
 #define QUANTIZED_TILE_ROW_COUNT 6
-#define DOT_PRODUCT_INSTRUCTION "%{vex%} vpdpbusd"
+#define VNNI_PREFIX "%{vex%} "
 #define VECTOR_CONSTRAINT "x"
 #else
 BEGIN_TARGET("avx2,fma,f16c")
@@ -28,6 +28,7 @@ typedef __m256i IntegerVector;
 #define store_vector _mm256_storeu_ps
 #define broadcast_value _mm256_set1_ps
 #define add_vectors _mm256_add_ps
+#define subtract_vectors _mm256_sub_ps
 #define multiply_vectors _mm256_mul_ps
 #define divide_vectors _mm256_div_ps
 #define multiply_add _mm256_fmadd_ps
@@ -56,7 +57,8 @@ INLINE void store_float16(uint16_t *address, Vector vector) {
 }
 
 /* Lane i of the result equals sum_lanes(vectors[i]). Each step halves the number of vectors. */
-INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) {
+INLINE Vector fold_each_vector(Vector vectors[LANE_COUNT], const bool has_integers) {
+    typedef uint32_t LaneIntegers __attribute__((vector_size(sizeof(Vector))));
     FOLD_PAIRS(4, _mm256_permute2f128_ps, 0x20, 0x31)
     FOLD_PAIRS(2, _mm256_shuffle_ps, 0x44, 0xEE)
     FOLD_PAIRS(1, _mm256_shuffle_ps, 0x88, 0xDD)

@@ -10,7 +10,7 @@
 BEGIN_TARGET("avx512bf16,avx512vnni,avx512bw,fma,f16c")
 #define INSTRUCTION_SET avx512_bf16_instruction_set
 #define QUANTIZED_TILE_ROW_COUNT 12
-#define DOT_PRODUCT_INSTRUCTION "vpdpbusd"
+#define VNNI_PREFIX ""
 #define VECTOR_CONSTRAINT "v"
 #define multiply_add_pairs(left, right, addend) \
     _mm512_dpbf16_ps(addend, (__m512bh)(left), (__m512bh)(right))
@@ -30,6 +30,7 @@ typedef __m512i IntegerVector;
 #define store_vector _mm512_storeu_ps
 #define broadcast_value _mm512_set1_ps
 #define add_vectors _mm512_add_ps
+#define subtract_vectors _mm512_sub_ps
 #define multiply_vectors _mm512_mul_ps
 #define divide_vectors _mm512_div_ps
 #define multiply_add _mm512_fmadd_ps
@@ -58,7 +59,8 @@ INLINE void store_float16(uint16_t *address, Vector vector) {
 }
 
 /* Lane i of the result equals sum_lanes(vectors[i]). Each step halves the number of vectors. */
-INLINE Vector sum_each_vector(Vector vectors[LANE_COUNT]) {
+INLINE Vector fold_each_vector(Vector vectors[LANE_COUNT], const bool has_integers) {
+    typedef uint32_t LaneIntegers __attribute__((vector_size(sizeof(Vector))));
     FOLD_PAIRS(8, _mm512_shuffle_f32x4, 0x44, 0xEE)
     FOLD_PAIRS(4, _mm512_shuffle_f32x4, 0x88, 0xDD)
     FOLD_PAIRS(2, _mm512_shuffle_ps, 0x44, 0xEE)

@@ -17,6 +17,7 @@ typedef struct {
     uint64_t vector_checksum;
     int64_t vector_bytes, query_head_count, key_head_count, head_size;
     float epsilon;
+    int32_t cache_type;
 } Decoder;
 
 static int64_t count_columns(const Matrix *parts) {
@@ -110,7 +111,7 @@ static Status run_attention(Context *context, const Decoder *decoder, const Batc
                                    chunk->token_rows, chunk->token_positions, chunk->block_tables,
                                    buffers->attention, token_count, block_count, chunk->table_width,
                                    decoder->query_head_count, decoder->key_head_count,
-                                   decoder->head_size));
+                                   decoder->head_size, decoder->cache_type));
     return project_rows(context, buffers->attention, decoder->attention_output, input, output,
                         token_count);
 }

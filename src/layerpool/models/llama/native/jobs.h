@@ -33,6 +33,7 @@
 #define PREFETCH_DISTANCE_BYTES 4096
 #define NIBBLE_PREFETCH_DISTANCE_BYTES 8192
 #define TILED_QUERY_COUNT 48
+#define MIN_NARROW_TILE_QUERY_COUNT 6 /* no instruction set uses a tile for fewer queries */
 #define UNPACKED_BYTES 20480 /* one depth block of one panel; see grouped.h */
 #define TASK_SUM_COUNT (MAX_TASK_PANEL_COUNT * MAX_TASK_ROW_COUNT * PANEL_COLUMN_COUNT)
 #define MULTIPLY_SCRATCH_SIZE (TASK_SUM_COUNT + UNPACKED_BYTES / 4)
@@ -42,6 +43,9 @@ typedef enum {
     FORMAT_BFLOAT16, FORMAT_FLOAT16, FORMAT_BFLOAT16_PAIRS, FORMAT_FLOAT32,
     FORMAT_Q8_0, FORMAT_Q4_0, FORMAT_Q4_K, FORMAT_Q4_8,
 } MatrixFormat;
+
+/* As CacheType in config.py. */
+typedef enum { CACHE_FLOAT16, CACHE_INT16 } CacheType;
 
 /* Panels that no thread has claimed yet. */
 typedef struct {
@@ -87,7 +91,7 @@ typedef struct {
 
 typedef struct {
     float *projections;       /* [token, query heads + key heads + value heads, head_size] */
-    uint16_t *cache;          /* float16 [slot, key heads + value heads, head_size] */
+    uint16_t *cache;          /* [slot, get_entry_size]: key heads, value heads, any scales */
     const float *frequencies; /* [head_size / 2] */
     const int64_t *token_rows, *token_positions;
     const int32_t *block_tables; /* [row, table_width] */
@@ -96,6 +100,8 @@ typedef struct {
     GatheredHeads gathered; /* if it has heads, all tasks read these */
     float *scratch; /* [thread, scratch_size] */
     int64_t table_width, query_head_count, key_head_count, head_size, scratch_size, task_count;
+    int64_t task_query_count; /* of one key-value head */
+    CacheType cache_type;
 } AttentionJob;
 
 typedef struct {
@@ -130,8 +136,15 @@ static inline int64_t round_up(int64_t value, int64_t multiple) {
     return divide_rounding_up(value, multiple) * multiple;
 }
 
+/* In 16-bit values, as cache_bytes_per_token in config.py. */
 static inline int64_t get_entry_size(const AttentionJob *job) {
-    return 2 * job->key_head_count * job->head_size;
+    int64_t scale_size = job->cache_type == CACHE_INT16 ? round_up(4 * job->key_head_count, 32) : 0;
+    return 2 * job->key_head_count * job->head_size + scale_size;
+}
+
+/* Of a query's state in integer_attention.h: three scalars, its outputs and its integers. */
+static inline int64_t count_state_rows(const AttentionJob *job) {
+    return 16 + round_up(job->head_size, 64) * 3 / 2;
 }
 
 static inline uint16_t *get_cache_entry(const AttentionJob *job, int64_t row, int64_t position) {
@@ -176,12 +189,13 @@ static inline uint32_t encode_float32(float value) { return (FloatBits){.value =
 #define END_TARGET
 #endif
 
-/* One step of sum_each_vector on x86-64: folds 2 * count vectors into count vectors. */
+/* One step of fold_each_vector on x86-64: folds 2 * count vectors into count vectors. */
 #define FOLD_PAIRS(count, shuffle, low_mask, high_mask)                                         \
     UNROLL for (int index = 0; index < count; index++) {                                        \
         Vector left = vectors[2 * index], right = vectors[2 * index + 1];                       \
-        vectors[index] =                                                                        \
-            add_vectors(shuffle(left, right, low_mask), shuffle(left, right, high_mask));       \
+        Vector low = shuffle(left, right, low_mask), high = shuffle(left, right, high_mask);    \
+        vectors[index] = has_integers ? (Vector)((LaneIntegers)low + (LaneIntegers)high)        \
+                                      : add_vectors(low, high);                                 \
     }
 
 #endif

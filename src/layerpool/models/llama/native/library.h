@@ -86,6 +86,6 @@ EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cach
                             const int64_t *token_positions, const int32_t *block_tables,
                             float *output, int64_t token_count, int64_t block_count,
                             int64_t table_width, int64_t query_head_count, int64_t key_head_count,
-                            int64_t head_size);
+                            int64_t head_size, int64_t cache_type);
 
 #endif

@@ -24,6 +24,7 @@ typedef int32x4_t IntegerVector;
 #define store_vector vst1q_f32
 #define broadcast_value vdupq_n_f32
 #define add_vectors vaddq_f32
+#define subtract_vectors vsubq_f32
 #define multiply_vectors vmulq_f32
 #define divide_vectors vdivq_f32
 #define multiply_add(left, right, addend) vfmaq_f32(addend, left, right)
@@ -86,6 +87,16 @@ INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights
                                        IntegerVector inputs) {
     __asm__("sdot %0.4s, %1.16b, %2.16b" : "+w"(sums) : "w"(weights), "w"(inputs));
     return sums;
+}
+
+INLINE IntegerVector add_pair_products(IntegerVector sums, IntegerVector left, IntegerVector right) {
+    int16x8_t first = vreinterpretq_s16_s32(left), second = vreinterpretq_s16_s32(right);
+    return vaddq_s32(sums, vpaddq_s32(vmull_s16(vget_low_s16(first), vget_low_s16(second)),
+                                      vmull_high_s16(first, second)));
+}
+
+INLINE IntegerVector sum_each_integer_vector(const IntegerVector vectors[LANE_COUNT]) {
+    return vpaddq_s32(vpaddq_s32(vectors[0], vectors[1]), vpaddq_s32(vectors[2], vectors[3]));
 }
 
 INLINE Vector load_unsigned_bytes(const uint8_t *address) {

@@ -12,13 +12,14 @@
 
 #define INSTRUCTION_SET portable_instruction_set
 #define LANE_COUNT 4
-#define TILE_ROW_COUNT 6
+#define TILE_ROW_COUNT 4
 #define QUANTIZED_TILE_ROW_COUNT 2
 #define GROUPED_TILE_ROW_COUNT 2
-typedef struct {
-    float lanes[LANE_COUNT];
-} Vector;
+typedef float Vector __attribute__((vector_size(4 * LANE_COUNT)));
 typedef int32_t IntegerVector __attribute__((vector_size(4 * LANE_COUNT)));
+
+/* For long operations, whose copies in every tile would take a minute to compile. */
+#define OUT_OF_LINE static __attribute__((noinline))
 
 INLINE float decode_float16(uint32_t bits) {
     uint32_t sign = (bits & 0x8000) << 16, magnitude = bits & 0x7FFF;
@@ -36,30 +37,23 @@ INLINE uint16_t encode_float16(float value) {
     return sign | (magnitude - ((127 - 15) << 23) + 0xFFF + (magnitude >> 13 & 1)) >> 13;
 }
 
-#define RETURN_LANES(expression)                                                   \
-    Vector result;                                                                 \
-    for (int lane = 0; lane < LANE_COUNT; lane++) result.lanes[lane] = expression; \
+#define RETURN_LANES(expression)                                             \
+    Vector result = {0};                                                     \
+    for (int lane = 0; lane < LANE_COUNT; lane++) result[lane] = expression; \
     return result
 
 INLINE Vector load_vector(const void *address) { RETURN_LANES(((const float *)address)[lane]); }
 
 INLINE void store_vector(float *address, Vector vector) {
-    for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = vector.lanes[lane];
+    for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = vector[lane];
 }
 
 INLINE Vector broadcast_value(float value) { RETURN_LANES(value); }
 
-INLINE Vector add_vectors(Vector left, Vector right) {
-    RETURN_LANES(left.lanes[lane] + right.lanes[lane]);
-}
-
-INLINE Vector multiply_vectors(Vector left, Vector right) {
-    RETURN_LANES(left.lanes[lane] * right.lanes[lane]);
-}
-
-INLINE Vector divide_vectors(Vector left, Vector right) {
-    RETURN_LANES(left.lanes[lane] / right.lanes[lane]);
-}
+#define add_vectors(left, right) ((left) + (right))
+#define subtract_vectors(left, right) ((left) - (right))
+#define multiply_vectors(left, right) ((left) * (right))
+#define divide_vectors(left, right) ((left) / (right))
 
 #ifdef __x86_64__
 /* MinGW's fmaf rounds twice. Here the product is exact in float64 and the sum is rounded to odd,
@@ -75,25 +69,27 @@ INLINE float fuse_multiply_add(float left, float right, float addend) {
     memcpy(&sum, &bits, sizeof(sum));
     return (float)sum;
 }
+#define MULTIPLY_ADD_LINKAGE OUT_OF_LINE
 #else
 #define fuse_multiply_add fmaf
+#define MULTIPLY_ADD_LINKAGE INLINE
 #endif
 
-INLINE Vector multiply_add(Vector left, Vector right, Vector addend) {
-    RETURN_LANES(fuse_multiply_add(left.lanes[lane], right.lanes[lane], addend.lanes[lane]));
+MULTIPLY_ADD_LINKAGE Vector multiply_add(Vector left, Vector right, Vector addend) {
+    RETURN_LANES(fuse_multiply_add(left[lane], right[lane], addend[lane]));
 }
 
 /* As on x86-64, both selections return right when the operands are equal or unordered. */
 INLINE Vector select_minimum(Vector left, Vector right) {
-    RETURN_LANES(left.lanes[lane] < right.lanes[lane] ? left.lanes[lane] : right.lanes[lane]);
+    RETURN_LANES(left[lane] < right[lane] ? left[lane] : right[lane]);
 }
 
 INLINE Vector select_maximum(Vector left, Vector right) {
-    RETURN_LANES(left.lanes[lane] > right.lanes[lane] ? left.lanes[lane] : right.lanes[lane]);
+    RETURN_LANES(left[lane] > right[lane] ? left[lane] : right[lane]);
 }
 
 INLINE Vector shift_into_exponent(Vector vector) {
-    RETURN_LANES(decode_float32(encode_float32(vector.lanes[lane]) << 23));
+    RETURN_LANES(decode_float32(encode_float32(vector[lane]) << 23));
 }
 
 INLINE Vector load_even_bfloat16(const uint16_t *address) {
@@ -102,10 +98,12 @@ INLINE Vector load_even_bfloat16(const uint16_t *address) {
 
 INLINE Vector load_odd_bfloat16(const uint16_t *address) { return load_even_bfloat16(address + 1); }
 
-INLINE Vector load_float16(const uint16_t *address) { RETURN_LANES(decode_float16(address[lane])); }
+OUT_OF_LINE Vector load_float16(const uint16_t *address) {
+    RETURN_LANES(decode_float16(address[lane]));
+}
 
 INLINE void store_float16(uint16_t *address, Vector vector) {
-    for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = encode_float16(vector.lanes[lane]);
+    for (int lane = 0; lane < LANE_COUNT; lane++) address[lane] = encode_float16(vector[lane]);
 }
 
 INLINE float sum_lanes(Vector vector);
@@ -130,7 +128,7 @@ INLINE IntegerVector load_integers(const uint8_t *address) {
 }
 
 /* An index with its high bit set selects zero. */
-INLINE IntegerVector shuffle_bytes(IntegerVector words, IntegerVector indexes) {
+OUT_OF_LINE IntegerVector shuffle_bytes(IntegerVector words, IntegerVector indexes) {
     const uint8_t *source = (const uint8_t *)&words;
     uint8_t *bytes = (uint8_t *)&indexes;
     for (int index = 0; index < 4 * LANE_COUNT; index++)
@@ -139,11 +137,28 @@ INLINE IntegerVector shuffle_bytes(IntegerVector words, IntegerVector indexes) {
 }
 
 /* Adds the products of each lane's four signed bytes. */
-INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
-                                       IntegerVector inputs) {
+OUT_OF_LINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
+                                            IntegerVector inputs) {
     const signed char *left = (const signed char *)&weights, *right = (const signed char *)&inputs;
     for (int index = 0; index < 4 * LANE_COUNT; index++)
         sums[index / 4] += left[index] * right[index];
+    return sums;
+}
+
+/* Adds the products of each lane's two signed 16-bit integers. The sums wrap around. */
+INLINE IntegerVector add_pair_products(IntegerVector sums, IntegerVector left, IntegerVector right) {
+    typedef uint32_t Lanes __attribute__((vector_size(sizeof(IntegerVector))));
+    IntegerVector low_left = (IntegerVector)((Lanes)left << 16) >> 16;
+    IntegerVector low_right = (IntegerVector)((Lanes)right << 16) >> 16;
+    return (IntegerVector)((Lanes)sums + (Lanes)(low_left * low_right) +
+                           (Lanes)((left >> 16) * (right >> 16)));
+}
+
+INLINE IntegerVector sum_each_integer_vector(const IntegerVector vectors[LANE_COUNT]) {
+    IntegerVector sums = {0};
+    for (int index = 0; index < LANE_COUNT; index++)
+        for (int lane = 0; lane < LANE_COUNT; lane++)
+            sums[index] = (int32_t)((uint32_t)sums[index] + (uint32_t)vectors[index][lane]);
     return sums;
 }
 

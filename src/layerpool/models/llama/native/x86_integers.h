@@ -1,5 +1,5 @@
-/* The integer operations of quantized.h and grouped.h on x86-64. INTRINSIC adds the prefix of the
- * vector width, and BITWISE the suffix too. A lane holds four weights or four inputs. */
+/* The integer vector operations on x86-64. INTRINSIC adds the prefix of the vector width, and
+ * BITWISE the suffix too. A lane holds four bytes or a pair of 16-bit integers. */
 
 #define broadcast_integer INTRINSIC(set1_epi32)
 #define add_integers INTRINSIC(add_epi32)
@@ -10,13 +10,28 @@
 #define multiply_halves INTRINSIC(madd_epi16)
 #define shuffle_bytes INTRINSIC(shuffle_epi8)
 
-#ifdef DOT_PRODUCT_INSTRUCTION
+#define sum_each_vector(vectors) fold_each_vector(vectors, false)
+
+INLINE IntegerVector sum_each_integer_vector(const IntegerVector integers[LANE_COUNT]) {
+    Vector vectors[LANE_COUNT];
+    UNROLL for (int index = 0; index < LANE_COUNT; index++) vectors[index] = (Vector)integers[index];
+    return (IntegerVector)fold_each_vector(vectors, true);
+}
+
+#ifdef VNNI_PREFIX
 /* Assembly, because GCC copies and spills the sums around the intrinsic. */
 INLINE IntegerVector add_unsigned_products(IntegerVector sums, IntegerVector weights,
                                            IntegerVector inputs) {
-    __asm__(DOT_PRODUCT_INSTRUCTION " %2, %1, %0"
+    __asm__(VNNI_PREFIX "vpdpbusd %2, %1, %0"
             : "+" VECTOR_CONSTRAINT(sums)
             : VECTOR_CONSTRAINT(weights), VECTOR_CONSTRAINT(inputs));
+    return sums;
+}
+
+INLINE IntegerVector add_pair_products(IntegerVector sums, IntegerVector left, IntegerVector right) {
+    __asm__(VNNI_PREFIX "vpdpwssd %2, %1, %0"
+            : "+" VECTOR_CONSTRAINT(sums)
+            : VECTOR_CONSTRAINT(left), VECTOR_CONSTRAINT(right));
     return sums;
 }
 
@@ -45,6 +60,9 @@ INLINE IntegerVector keep_in_register(IntegerVector sums) {
     __asm__("" : "+v"(sums));
     return sums;
 }
+
+#define add_pair_products(sums, left, right) \
+    keep_in_register(add_integers(sums, multiply_halves(left, right)))
 
 /* VPMADDUBSW saturates at 32,767, and 2 * 128 * 127 is less. */
 INLINE IntegerVector add_byte_products(IntegerVector sums, IntegerVector weights,
