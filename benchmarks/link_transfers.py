@@ -265,6 +265,7 @@ class BenchmarkWorker:
         if self._index in (1, 2):
             self._create_idle_sequences()
         if self._index == 2:
+            await asyncio.sleep(2)  # a running job would block worker 1's allocation
             self._tasks.start_task(self._send_results())
         start_s += self._arguments.warm_up_s
         for phase in self._arguments.phases:

@@ -1,7 +1,6 @@
 """The link scheduler on a clock that the tests advance."""
 
 import asyncio
-import contextlib
 from types import SimpleNamespace
 
 import pytest
@@ -29,8 +28,8 @@ async def measure_rates(clock, priorities, activation_bytes_per_s, is_cpu_limite
 
     async def send_chunks(priority):
         while True:
-            async with scheduler.reserve_chunk(priority, CHUNK_BYTES) as is_granted:
-                sent_bytes[priority] += CHUNK_BYTES * is_granted
+            is_granted = await scheduler.wait_for_grant(priority, CHUNK_BYTES)
+            sent_bytes[priority] += CHUNK_BYTES * is_granted
 
     tasks = [asyncio.create_task(send_chunks(priority)) for priority in priorities]
     for _ in range(round(2 / STEP_S)):
@@ -74,70 +73,43 @@ async def test_a_throttled_node_that_computes_limits_copies_and_not_live_replica
     ]
 
 
-async def test_a_full_window_delays_copies_until_its_chunks_are_overdue_and_never_a_tail(clock):
+async def is_granted_at_once(scheduler, priority, is_adaptive=True):
+    task = asyncio.create_task(scheduler.wait_for_grant(priority, CHUNK_BYTES, is_adaptive))
+    await asyncio.sleep(0)
+    return not task.cancel() and task.result()
+
+
+async def test_only_the_first_adaptive_copy_for_a_holding_exceeds_its_share(clock):
+    scheduler = LinkScheduler()
+    scheduler.bytes_per_s = LINK_BYTES_PER_S
+    first, second = Priority(TrafficClass.REPAIR, 0), Priority(TrafficClass.REPAIR, 1)
+    for _ in range(100):
+        assert await is_granted_at_once(scheduler, first)
+    assert not await is_granted_at_once(scheduler, first, is_adaptive=False)
+    assert not await is_granted_at_once(scheduler, second)
+    assert not await is_granted_at_once(scheduler, Priority(TrafficClass.PREFETCH))
+    assert await is_granted_at_once(scheduler, Priority(TrafficClass.URGENT, 2))
+    assert not await is_granted_at_once(scheduler, first)
+    clock.now_s += 1
+    for _ in range(100):
+        assert await is_granted_at_once(scheduler, second)
+
+
+async def test_a_delay_stops_the_first_copy_and_never_a_tail(clock):
     scheduler, urgent = LinkScheduler(), Priority(TrafficClass.URGENT)
-    async with contextlib.AsyncExitStack() as stack:
-
-        def reserve_chunk(priority):
-            return stack.enter_async_context(scheduler.reserve_chunk(priority, CHUNK_BYTES))
-
-        for _ in range(link.WINDOW_CHUNK_COUNT):
-            assert await reserve_chunk(urgent)
-        waiting = asyncio.ensure_future(reserve_chunk(urgent))
-        assert await reserve_chunk(Priority(TrafficClass.TAIL))
-        await asyncio.sleep(0.01)
-        assert not waiting.done()
-        clock.now_s += link.OVERDUE_CHUNK_S
-        assert await waiting
+    scheduler.delay_copies(0.2)
+    assert not await is_granted_at_once(scheduler, urgent)
+    assert await is_granted_at_once(scheduler, Priority(TrafficClass.TAIL))
+    clock.now_s += 0.2
+    assert await is_granted_at_once(scheduler, urgent)
 
 
-def test_only_recent_recipients_of_urgent_chunks_divide_the_window(clock):
-    source = link.Link()
-    assert [source.count_recipients(name, TrafficClass.URGENT) for name in "aab"] == [1, 1, 2]
-    assert source.count_recipients("c", TrafficClass.REPAIR) == 1
-    clock.now_s += link.OVERDUE_CHUNK_S
-    assert source.count_recipients("a", TrafficClass.URGENT) == 1
-
-
-def test_only_a_throttled_source_or_a_stopped_pipeline_lengthens_chunks():
-    recipient, urgent = link.Link(), TrafficClass.URGENT
-    recipient.set_conditions(1e7)
-    short_bytes = recipient.get_chunk_bytes(urgent, is_source_throttled=False)
-    recipient.set_conditions(1e7, is_throttled=True)
-    assert recipient.get_chunk_bytes(urgent, is_source_throttled=False) == short_bytes
-    assert recipient.get_chunk_bytes(urgent, is_source_throttled=True) == 300_000
-    recipient.set_conditions(1e7, is_stopped=True)
-    assert recipient.get_chunk_bytes(urgent, is_source_throttled=False) == 300_000
-
-
-async def test_chunks_of_a_throttled_source_leave_the_window_to_others(clock):
-    scheduler, urgent = LinkScheduler(), Priority(TrafficClass.URGENT)
-    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(20):
-        for uses_window in [False] * 3 + [True] * link.WINDOW_CHUNK_COUNT:
-            reservation = scheduler.reserve_chunk(urgent, CHUNK_BYTES, uses_window)
-            assert await stack.enter_async_context(reservation)
-
-
-@pytest.mark.parametrize(
-    ("is_full", "overdue_count", "is_grant_expected"),
-    [(False, 4, True), (True, 3, True), (True, 4, False)],
-)
-async def test_copies_wait_for_an_overdue_window_only_on_a_full_link(
-    clock, is_full, overdue_count, is_grant_expected
-):
-    scheduler, priority = LinkScheduler(is_full=lambda: is_full), Priority(TrafficClass.URGENT)
-    scheduler.record_bytes(TrafficClass.ACTIVATIONS, 1)
-
-    async def request_chunk():
-        async with scheduler.reserve_chunk(priority, CHUNK_BYTES) as is_granted:
-            return is_granted
-
-    async with contextlib.AsyncExitStack() as stack:
-        for _ in range(overdue_count):
-            await stack.enter_async_context(scheduler.reserve_chunk(priority, CHUNK_BYTES))
-        clock.now_s += link.OVERDUE_CHUNK_S
-        task = asyncio.create_task(request_chunk())
-        await asyncio.sleep(0)
-        clock.now_s += 2 * link.GRANT_TIMEOUT_S
-        assert await task == is_grant_expected
-    assert await request_chunk()
+def test_the_minimum_rate_of_a_copy_is_a_share_of_what_the_pipeline_leaves(clock):
+    scheduler = LinkScheduler()
+    scheduler.bytes_per_s = LINK_BYTES_PER_S
+    for _ in range(1000):
+        clock.now_s += 0.01
+        scheduler.record_bytes(TrafficClass.ACTIVATIONS, 200_000)
+        scheduler.record_bytes(TrafficClass.LIVE, 300_000)
+        scheduler.record_bytes(TrafficClass.URGENT, 400_000)
+    assert scheduler.min_copy_bytes_per_s == pytest.approx(link.MIN_COPY_SHARE * 50e6, rel=0.03)

@@ -169,9 +169,23 @@ async def test_two_origins_share_a_layer_and_send_it_to_one_worker(pool):
     assert all(sent_bytes) and sum(sent_bytes) == pool.layer_bytes
 
 
+async def test_weights_come_from_the_origin_while_every_peer_is_busy(pool, monkeypatch):
+    worker, source, _ = pool.peers
+    source.store_layers([3])
+    monkeypatch.setattr(weight_server, "MAX_PEER_UPLOAD_COUNT", 0)
+    worker.assign_holdings(Holding(3))
+    await worker.wait_for_layer(3)
+    assert pool.origin.server.sent_bytes == pool.layer_bytes
+
+
 async def test_connections_to_busy_sources_are_limited_after_a_burst(pool, monkeypatch):
     worker, source, _ = pool.peers
     source.store_layers([3])
+
+    async def locate_weights(layer):
+        return WeightSources(layer, [(source.name, source.address)], [])
+
+    worker.runtime.loader._locate_weights = locate_weights
     connect, connection_times_s = worker.endpoint.connect, []
 
     def record_connection(*arguments):

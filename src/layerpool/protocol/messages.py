@@ -530,10 +530,18 @@ class CacheSegment(Record, frozen=True):
         )
 
 
+class ChunkFeedback(Record, frozen=True):
+    """From the source of a copy, for the rate that its recipient selects."""
+
+    delay_s: float  # from the request to the answer
+    min_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)]  # that its link has left for certain
+
+
 class CachePull(Message, frozen=True):
     stamp: Stamp
     segment: CacheSegment
     traffic_class: TrafficClass
+    bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] = math.inf  # as in `WeightRequest`
 
 
 class CacheUpdate(Message, frozen=True):
@@ -542,7 +550,7 @@ class CacheUpdate(Message, frozen=True):
     stamp: Stamp
     segments: list[CacheSegment]
     is_busy: bool = False  # traffic of a higher class occupies the owner's link
-    recipient_count: int = 1  # of the owner's urgent copies, which divide its queue
+    feedback: ChunkFeedback | None = None  # for a pull
 
 
 # Between a worker and a holder of weights.
@@ -553,6 +561,8 @@ class WeightRequest(Message, frozen=True):
     offset: int
     size_bytes: int
     traffic_class: TrafficClass
+    # The rate that the recipient has found for the path. Without one, the source selects it.
+    bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] = math.inf
 
 
 class WeightRejection(Message, frozen=True):
@@ -563,7 +573,7 @@ class WeightRejection(Message, frozen=True):
 
 class WeightChunk(Message, frozen=True):
     status: Literal["ok", "busy", "absent"]
-    recipient_count: int = 1  # as in `CacheUpdate`
+    feedback: ChunkFeedback | None = None
 
 
 # Between any two workers.

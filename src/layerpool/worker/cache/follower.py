@@ -23,7 +23,6 @@ from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.messages import (
     CacheLengths,
     CachePull,
-    CacheSegment,
     CacheUpdate,
     Subscribe,
     TrafficClass,
@@ -473,10 +472,10 @@ class CacheFollower:
         while True:
             await self._wait_for_backlog(source)
             async with self._endpoint.connect(address, "cache", "worker") as connection:
-                client = ChunkClient(connection)
+                client = ChunkClient(connection, self._endpoint.link)
                 await run_concurrently(
                     self._wait_until_idle(source),
-                    *(self._pull_chunks(source, client, i) for i in range(MAX_IN_FLIGHT)),
+                    *(self._pull_chunks(source, client) for _ in range(MAX_IN_FLIGHT)),
                     return_when=asyncio.FIRST_COMPLETED,
                 )
 
@@ -489,36 +488,30 @@ class CacheFollower:
         ):
             await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
 
-    async def _pull_chunks(self, source: Source, client: ChunkClient, task_index: int) -> None:
-        link, entry_bytes = self._endpoint.link, self._node.cache.entry_bytes
+    async def _pull_chunks(self, source: Source, client: ChunkClient) -> None:
+        entry_bytes = self._node.cache.entry_bytes
         while True:
             priority, backlog = await self._wait_for_backlog(source)
-            if not await client.wait_for_turn(task_index):
-                continue
-            assignment, is_busy = self._node.assignment, False
+            assignment = self._node.assignment
             is_throttled = bool(assignment and source.name in assignment.degraded_nodes)
-            size_bytes = link.get_chunk_bytes(priority.traffic_class, is_throttled)
-            await link.uplink.wait_for_chunk(source.name, priority.traffic_class, size_bytes)
-            async with link.ingress.reserve_chunk(
-                priority, size_bytes, not is_throttled
-            ) as is_granted:
-                if not is_granted or backlog.layer not in source.layers:
-                    continue
-                self._subscribe_layer(backlog.layer)
-                segment = self._pulls.start_pull(backlog, max(1, size_bytes // entry_bytes))
-                try:
-                    if segment.sequence_ids:
-                        is_busy = not await self._pull_segment(client, priority, backlog, segment)
-                finally:
-                    self._pulls.finish_pull(segment)
+            grant = await client.wait_for_grant(priority, is_throttled)
+            if not grant or backlog.layer not in source.layers:
+                continue
+            self._subscribe_layer(backlog.layer)
+            segment = self._pulls.start_pull(backlog, max(1, grant.size_bytes // entry_bytes))
+            pull = CachePull(self._node.stamp, segment, priority.traffic_class, grant.bytes_per_s)
+            try:
+                is_busy = segment.sequence_ids and not await self._pull_segment(
+                    client, pull, backlog
+                )
+            finally:
+                self._pulls.finish_pull(segment)
             if is_busy:
                 await asyncio.sleep(BUSY_RETRY_DELAY_S)
 
-    async def _pull_segment(
-        self, client: ChunkClient, priority: Priority, backlog: Backlog, segment: CacheSegment
-    ) -> bool:
+    async def _pull_segment(self, client: ChunkClient, pull: CachePull, backlog: Backlog) -> bool:
         """Return False if the source is busy or no longer owns the layer."""
-        pull = CachePull(self._node.stamp, segment, priority.traffic_class)
+        segment = pull.segment
         update, payload = await client.request_chunk(pull, CacheUpdate)
         if update.is_busy or not await self._apply_update(update, payload):
             return False

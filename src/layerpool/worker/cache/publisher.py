@@ -21,7 +21,7 @@ from layerpool.protocol.messages import (
     TrafficClass,
 )
 from layerpool.protocol.routes import Route
-from layerpool.transport.chunks import wait_for_egress
+from layerpool.transport.chunks import ChunkSender
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES, Link, Priority
@@ -222,38 +222,38 @@ class CachePublisher:
         traffic_class = TrafficClass.TAIL if subscription.is_catching_up else TrafficClass.LIVE
         egress, connection = self._link.egress, subscription.connection
         priority = Priority(traffic_class, subscription.rank)
-        async with egress.reserve_chunk(priority, size_bytes) as is_granted:
-            if is_granted:
-                for _ in segments:
-                    subscription.queue.popleft()
-                link_rate = self._link.bytes_per_s
-                subscription.pacing_rate = pacer.record_update(get_time_s(), size_bytes, link_rate)
-                subscription.apply_pacing_rate()
-                connection.limit_kernel_backlog(max_bytes)
-                self._send_entries(connection, merge_segments(segments))
+        if await egress.wait_for_grant(priority, size_bytes):
+            for _ in segments:
+                subscription.queue.popleft()
+            link_rate = self._link.bytes_per_s
+            subscription.pacing_rate = pacer.record_update(get_time_s(), size_bytes, link_rate)
+            subscription.apply_pacing_rate()
+            connection.limit_kernel_backlog(max_bytes)
+            self._send_entries(connection, merge_segments(segments))
 
     async def _serve_pulls(self, connection: Connection, pull: CachePull) -> None:
-        entry_bytes = self._node.cache.entry_bytes
+        entry_bytes, sender = self._node.cache.entry_bytes, ChunkSender(connection, self._link)
         while True:
             await self._validate_follower(connection, pull.stamp)
             size_bytes = count_segment_entries(pull.segment) * entry_bytes
             if not pull.segment.is_well_formed or size_bytes > max(MAX_CHUNK_BYTES, entry_bytes):
                 raise ProtocolError(f"invalid cache pull of {size_bytes} bytes")
-            if await wait_for_egress(self._link, connection, pull.traffic_class, size_bytes):
-                count = self._link.count_recipients(connection.peer.name, pull.traffic_class)
-                self._send_entries(connection, [pull.segment], count)
+            if await sender.wait_for_grant(pull, size_bytes):
+                self._send_entries(connection, [pull.segment], sender)
             else:
                 connection.send(CacheUpdate(self._node.stamp, [], is_busy=True))
             pull, _ = await connection.receive_expected(CachePull)
 
     def _send_entries(
-        self, connection: Connection, segments: list[CacheSegment], recipient_count: int = 1
+        self,
+        connection: Connection,
+        segments: list[CacheSegment],
+        sender: ChunkSender | None = None,
     ) -> None:
         if not connection.is_closed:  # a revocation closes it, and voids the positions
             parts = [read_segments(cache, segments) for cache in self._node.caches if cache.layers]
             segments = [segment for present_segments, _ in parts for segment in present_segments]
             payloads = [array.data.cast("B") for _, arrays in parts for array in arrays]
             self.sent_bytes += sum(map(len, payloads))
-            connection.send(
-                CacheUpdate(self._node.stamp, segments, False, recipient_count), payloads
-            )
+            feedback = sender.create_feedback() if sender else None
+            connection.send(CacheUpdate(self._node.stamp, segments, False, feedback), payloads)

@@ -16,7 +16,6 @@ from layerpool.environment import get_random, get_time_s
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.endpoint import Endpoint
-from layerpool.transport.link import FULL_LINK_SHARE
 from layerpool.transport.tasks import run_concurrently, wait_for_event
 from layerpool.worker.probes.link import (
     REPEAT_COUNT,
@@ -35,6 +34,7 @@ MAX_CONFIRMATION_COUNT = 2  # in a row; they repeat a sample with its error, whi
 PEER_COUNT = 3
 SLOWDOWN_RATIO = 0.5  # of the estimate; other peers are probed at once after such a sample
 BUSY_RATIO = 0.7  # of the estimate; with that much traffic, one download replaces a probe
+FULL_LINK_SHARE = 0.7
 BUSY_DOWNLOAD_S = 0.024  # by the estimate; a probe follows if it takes BUSY_RATIO of that
 TRAFFIC_INTERVAL_S = 2.0
 TRAFFIC_SAMPLE_COUNT = 3  # their mean counts, since a large frame is counted at once

@@ -5,13 +5,14 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import heapq
+import itertools
 import logging
 import math
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import Executor
 from enum import Enum
-from itertools import takewhile
+from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -37,6 +38,7 @@ from layerpool.worker.host import DigestVerifier
 
 SOURCE_COUNTS = {TrafficClass.URGENT: 3, TrafficClass.REPAIR: 2, TrafficClass.PREFETCH: 1}
 FALLBACK_SOURCE_COUNT = 4  # at a cold start, three coordinators and an origin
+SOURCE_RANK_STEP = 0.001
 MAX_PENDING_WRITE_COUNT = 8
 BUSY_SOURCE_TIMEOUT_S = 1.0
 REFUSAL_INTERVAL_S, MAX_REFUSAL_BURST_COUNT = 0.5, 20
@@ -177,27 +179,35 @@ class WeightClient:
                     asyncio.timeout(REJECTION_TIMEOUT_S),
                     self._endpoint.connect(address, "weights") as connection,
                 ):
-                    await ChunkClient(connection).request_chunk(WeightRejection(layer), WeightChunk)
+                    connection.send(WeightRejection(layer))
+                    await connection.receive_expected(WeightChunk)
 
         await run_concurrently(*map(send_rejection, download.sources.values()))
 
     async def download_layer(
         self, sources: WeightSources, download: Download, get_priority: Callable[[], Priority]
     ) -> Outcome:
-        """Use the origin only for a holding, and only if no peer can supply it, now or later."""
+        """Use the origin only for a holding, and only if every peer is busy or has failed."""
         now_s, layer, traffic_class = get_time_s(), sources.layer, get_priority().traffic_class
         peers = sorted(sources.peers, key=lambda peer: peer[0] in self.decode_nodes)
         unreachable = [peer for peer in peers if now_s < self._unreachable_until_s.get(peer[0], 0)]
         is_single = layer in self._single_source_layers
         outcomes: set[Outcome] = set()
+        source_indexes = itertools.count()
+
+        def get_source_priority(source_index: int) -> Priority:
+            """Of a layer's sources, one at a time is the link's first copy."""
+            traffic_class, rank = get_priority()
+            return Priority(traffic_class, rank + source_index * SOURCE_RANK_STEP)
 
         async def try_sources(candidates: Iterator[Source], admitted: asyncio.Event) -> None:
             while download.has_unrequested_range and (source := next(candidates, None)):
                 name = source[0]
                 is_corrupt = now_s < self._corrupt_until_s.get((name, layer), 0)
                 if name != self._endpoint.name and not is_corrupt:
+                    get_rank = partial(get_source_priority, next(source_indexes))
                     outcomes.add(
-                        await self._use_source(source, layer, download, get_priority, admitted.set)
+                        await self._use_source(source, layer, download, get_rank, admitted.set)
                     )
 
         async def use_peers(group: list[Source], count: int) -> None:
@@ -212,7 +222,8 @@ class WeightClient:
 
             async def try_first_source() -> None:
                 await try_sources(
-                    takewhile(lambda _: Outcome.BUSY not in outcomes, candidates), admitted
+                    itertools.takewhile(lambda _: Outcome.BUSY not in outcomes, candidates),
+                    admitted,
                 )
                 if not admitted.is_set():
                     group.clear()
@@ -237,13 +248,16 @@ class WeightClient:
                 (use_peers, decoding_sources, 1),
                 (use_peers, unreachable, 1),
             ]
+        is_busy = False
         for use_sources, group, count in groups:
+            if is_busy and use_sources is not use_fallbacks:
+                break
+            outcomes.clear()
             await use_sources(group, 1 if is_single else count)
             if download.completed_bytes == download.size_bytes:
                 return Outcome.COMPLETE
-            if outcomes - {Outcome.FAILED}:
-                return Outcome.BUSY
-        return Outcome.FAILED
+            is_busy |= bool(outcomes - {Outcome.FAILED})
+        return Outcome.BUSY if is_busy else Outcome.FAILED
 
     async def _use_source(
         self,
@@ -258,31 +272,24 @@ class WeightClient:
         busy_until_s = -math.inf  # a source that has sent a chunk is waited for until then
         was_throttled = name in self.degraded_nodes
 
-        async def request_chunks(client: ChunkClient, task_index: int) -> None:
+        async def request_chunks(client: ChunkClient) -> None:
             nonlocal outcome, busy_until_s
             while outcome is Outcome.COMPLETE and download.has_unrequested_range:
-                if not await client.wait_for_turn(task_index):
-                    continue
-                traffic_class, rank = get_priority()
-                priority = Priority(traffic_class, rank + (name in self.decode_nodes) / 8)
-                is_throttled = name in self.degraded_nodes
+                priority, is_throttled = get_priority(), name in self.degraded_nodes
                 if is_throttled and not was_throttled:  # its caches may have no other source
                     outcome = Outcome.FAILED
                     break
-                size_bytes = link.get_chunk_bytes(traffic_class, is_throttled)
-                await link.uplink.wait_for_chunk(name, traffic_class, size_bytes)
-                async with link.ingress.reserve_chunk(
-                    priority, size_bytes, not is_throttled
-                ) as is_granted:
-                    if not is_granted or not download.has_unrequested_range:
-                        continue
-                    start, end = download.take_range(size_bytes)
-                    request = WeightRequest(layer, start, end - start, traffic_class)
-                    try:
-                        chunk, payload = await client.request_chunk(request, WeightChunk)
-                    except BaseException:
-                        download.return_range(start, end)
-                        raise
+                grant = await client.wait_for_grant(priority, is_throttled)
+                if not grant or not download.has_unrequested_range:
+                    continue
+                start, end = download.take_range(grant.size_bytes)
+                traffic_class = priority.traffic_class
+                request = WeightRequest(layer, start, end - start, traffic_class, grant.bytes_per_s)
+                try:
+                    chunk, payload = await client.request_chunk(request, WeightChunk)
+                except BaseException:
+                    download.return_range(start, end)
+                    raise
                 if chunk.status == "ok" and len(payload) == end - start:
                     download.store_chunk(name, address, start, payload)
                     on_chunk()
@@ -300,8 +307,8 @@ class WeightClient:
             await asyncio.sleep(delay_s)
         try:
             async with self._endpoint.connect(address, "weights") as connection:
-                client = ChunkClient(connection)
-                await run_concurrently(*(request_chunks(client, i) for i in range(MAX_IN_FLIGHT)))
+                client = ChunkClient(connection, link)
+                await run_concurrently(*(request_chunks(client) for _ in range(MAX_IN_FLIGHT)))
         except CONNECTION_ERRORS as error:
             logger.info("transfer of layer %d from %r failed: %r", layer, name, error)
             self._unreachable_until_s[name] = get_time_s() + UNREACHABLE_SOURCE_DELAY_S

@@ -18,7 +18,7 @@ from layerpool.protocol.messages import (
     WeightRejection,
     WeightRequest,
 )
-from layerpool.transport.chunks import wait_for_egress
+from layerpool.transport.chunks import ChunkSender
 from layerpool.transport.connection import Connection
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES, Link
@@ -52,6 +52,7 @@ class WeightServer:
 
     async def serve_weights(self, connection: Connection) -> None:
         connection.select_reno()
+        sender = ChunkSender(connection, self._link)
         try:
             while True:
                 request, _ = await connection.receive()
@@ -71,21 +72,21 @@ class WeightServer:
                 if request.layer == LINK_PROBE_LAYER:
                     connection.send(WeightChunk("ok"), [bytes(request.size_bytes)])
                 else:
-                    await self._send_chunk(connection, request)
+                    await self._send_chunk(connection, sender, request)
         finally:
             self._uploads.pop(connection, None)
 
-    async def _send_chunk(self, connection: Connection, request: WeightRequest) -> None:
-        if not self._admit_upload(connection, request) or not await wait_for_egress(
-            self._link, connection, request.traffic_class, request.size_bytes
-        ):
+    async def _send_chunk(
+        self, connection: Connection, sender: ChunkSender, request: WeightRequest
+    ) -> None:
+        is_admitted = self._admit_upload(connection, request)
+        if not (is_admitted and await sender.wait_for_grant(request, request.size_bytes)):
             connection.send(WeightChunk("busy"))
         elif (chunk := await self._read_chunk(request)) is None:
             connection.send(WeightChunk("absent"))
         else:
             self.sent_bytes += len(chunk)
-            count = self._link.count_recipients(connection.peer.name, request.traffic_class)
-            connection.send(WeightChunk("ok", count), [chunk])
+            connection.send(WeightChunk("ok", sender.create_feedback()), [chunk])
 
     def _admit_upload(self, connection: Connection, request: WeightRequest) -> bool:
         now_s = get_time_s()
