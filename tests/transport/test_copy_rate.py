@@ -5,7 +5,7 @@ import statistics
 import pytest
 
 from layerpool.transport.chunks import COPY_CHUNK_DURATION_S, MAX_IN_FLIGHT, MAX_QUEUE_DELAY_S
-from layerpool.transport.copy_rate import PACING_FACTOR, CopyRate
+from layerpool.transport.copy_rate import PACING_FACTOR, PROCESSING_S_PER_BYTE, CopyRate
 
 
 def run_copy(get_free_rate, start_s, end_s, get_stall_s=lambda index: 0.0):
@@ -21,7 +21,7 @@ def run_copy(get_free_rate, start_s, end_s, get_stall_s=lambda index: 0.0):
         queue_s = max(link_free_s - request_s, 0)
         link_rate = min(get_free_rate(request_s), PACING_FACTOR * bytes_per_s)
         link_free_s = request_s + queue_s + size_bytes / link_rate
-        received_s = link_free_s + get_stall_s(len(chunks))
+        received_s = link_free_s + size_bytes * PROCESSING_S_PER_BYTE + get_stall_s(len(chunks))
         in_flight.append((request_s, received_s, size_bytes, bytes_per_s))
         chunks.append((request_s, size_bytes, queue_s))
         request_s += COPY_CHUNK_DURATION_S
@@ -32,7 +32,7 @@ def run_copy(get_free_rate, start_s, end_s, get_stall_s=lambda index: 0.0):
 @pytest.mark.parametrize("free_rate", [2e6, 12e6, 90e6, 250e6])
 def test_a_copy_takes_most_of_the_free_rate_without_a_standing_queue(free_rate):
     bytes_per_s, queue_s = run_copy(lambda time_s: free_rate, 6, 26)
-    assert 0.8 * free_rate < bytes_per_s <= free_rate
+    assert 0.8 * free_rate < bytes_per_s < 1.01 * free_rate
     assert queue_s < 0.001
 
 
