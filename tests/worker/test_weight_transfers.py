@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import logging
+import math
 from unittest import mock
 
 import numpy as np
@@ -13,7 +14,7 @@ from layerpool.environment import get_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.models.directory import open_model
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import Assignment, WeightSources
+from layerpool.protocol.messages import Assignment, TrafficClass, WeightSources
 from layerpool.protocol.plans import Holding, Plan
 from layerpool.security.authority import create_pool_authority
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, WorkerLimits, WorkerSettings
@@ -176,6 +177,28 @@ async def test_weights_come_from_the_origin_while_every_peer_is_busy(pool, monke
     worker.assign_holdings(Holding(3))
     await worker.wait_for_layer(3)
     assert pool.origin.server.sent_bytes == pool.layer_bytes
+
+
+async def test_an_origin_replaces_a_decode_owner_for_one_recipient_at_a_time(pool, monkeypatch):
+    *workers, source = pool.peers
+    source.store_layers([2, 3])
+    origin = (pool.origin.name, pool.origin.address)
+
+    async def locate_weights(layer):
+        for worker in workers:
+            worker.runtime.loader.client.decode_nodes = {source.name}
+        return WeightSources(layer, [(source.name, source.address)], [origin], origin)
+
+    for worker in workers:
+        worker.runtime.loader._locate_weights = locate_weights
+    monkeypatch.setitem(download.SOURCE_COUNTS, TrafficClass.REPAIR, 1)
+    workers[0].assign_holdings(Holding(2))
+    await wait_until(lambda: pool.origin.server.sent_bytes)
+    pool.origin.server._uploads[object()] = (TrafficClass.REPAIR, math.inf)
+    workers[1].assign_holdings(Holding(3))
+    await workers[0].wait_for_layer(2)
+    await workers[1].wait_for_layer(3)
+    assert pool.origin.server.sent_bytes == source.server.sent_bytes == pool.layer_bytes
 
 
 async def test_connections_to_busy_sources_are_limited_after_a_burst(pool, monkeypatch):

@@ -171,8 +171,12 @@ class WorkerRegistry:
         peers = [peer for peer in peers if peer[0] not in degraded_nodes]
         near_peers = [peer for peer in peers if self.get_switch(peer[0]) == switch] or peers
         far_peers = [peer for peer in peers if peer not in near_peers][:MAX_WEIGHT_SOURCE_COUNT]
+        near_origins = (peer for peer in origins if self.get_switch(peer[0]) == switch)
         return WeightSources(
-            layer, near_peers[:MAX_WEIGHT_SOURCE_COUNT], far_peers + origins + degraded_peers
+            layer,
+            near_peers[:MAX_WEIGHT_SOURCE_COUNT],
+            far_peers + origins + degraded_peers,
+            next(near_origins, None),
         )
 
     async def serve_worker(self, connection: Connection) -> None:

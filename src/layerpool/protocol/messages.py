@@ -285,6 +285,8 @@ class WeightSources(Message, frozen=True):
     layer: int
     peers: list[tuple[str, Address]]  # on the recipient's switch, if any is
     fallbacks: list[tuple[str, Address]]  # other healthy peers, origins, and then degraded peers
+    # An origin on the recipient's switch. If it is idle, it replaces peers with decode steps.
+    near_origin: tuple[str, Address] | None = None
 
 
 # Worker to coordinator.
@@ -563,6 +565,7 @@ class WeightRequest(Message, frozen=True):
     traffic_class: TrafficClass
     # The rate that the recipient has found for the path. Without one, the source selects it.
     bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] = math.inf
+    has_peer_source: bool = False  # so an origin with another recipient refuses it
 
 
 class WeightRejection(Message, frozen=True):

@@ -19,14 +19,18 @@ from layerpool.transport.uplink import UplinkPacer
 
 RATE_SHARES = {
     TrafficClass.LIVE: 0.9,
-    TrafficClass.URGENT: 0.7,
-    TrafficClass.REPAIR: 0.5,
+    TrafficClass.URGENT: 0.85,
+    TrafficClass.REPAIR: 0.8,
     TrafficClass.PREFETCH: 0.35,
 }
 """Of the rate that the higher classes leave. The other classes never wait, nor does the first copy
 for a holding, if its rate is adaptive."""
 
-DECODE_RATE_SHARES = RATE_SHARES | {TrafficClass.PREFETCH: 0.15}
+DECODE_RATE_SHARES = RATE_SHARES | {
+    TrafficClass.URGENT: 0.7,
+    TrafficClass.REPAIR: 0.5,
+    TrafficClass.PREFETCH: 0.15,
+}
 """For a node of the decode route, where a copy lengthens each hop in proportion to its share."""
 
 THROTTLED_DECODE_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.REPAIR: 0.15}

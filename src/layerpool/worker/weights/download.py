@@ -187,9 +187,12 @@ class WeightClient:
     async def download_layer(
         self, sources: WeightSources, download: Download, get_priority: Callable[[], Priority]
     ) -> Outcome:
-        """Use the origin only for a holding, and only if every peer is busy or has failed."""
+        """Only a holding uses origins: an idle one, or any if every peer is busy or has failed."""
         now_s, layer, traffic_class = get_time_s(), sources.layer, get_priority().traffic_class
-        peers = sorted(sources.peers, key=lambda peer: peer[0] in self.decode_nodes)
+        peers = list(sources.peers)
+        if peers and sources.near_origin and traffic_class is not TrafficClass.PREFETCH:
+            peers.append(sources.near_origin)
+        peers.sort(key=lambda peer: peer[0] in self.decode_nodes)
         unreachable = [peer for peer in peers if now_s < self._unreachable_until_s.get(peer[0], 0)]
         is_single = layer in self._single_source_layers
         outcomes: set[Outcome] = set()
@@ -200,21 +203,22 @@ class WeightClient:
             traffic_class, rank = get_priority()
             return Priority(traffic_class, rank + source_index * SOURCE_RANK_STEP)
 
-        async def try_sources(candidates: Iterator[Source], admitted: asyncio.Event) -> None:
+        async def try_sources(
+            candidates: Iterator[Source], admitted: asyncio.Event | None = None
+        ) -> None:
+            """Only fallbacks have the event `admitted`."""
             while download.has_unrequested_range and (source := next(candidates, None)):
                 name = source[0]
                 is_corrupt = now_s < self._corrupt_until_s.get((name, layer), 0)
                 if name != self._endpoint.name and not is_corrupt:
                     get_rank = partial(get_source_priority, next(source_indexes))
                     outcomes.add(
-                        await self._use_source(source, layer, download, get_rank, admitted.set)
+                        await self._use_source(source, layer, download, get_rank, admitted)
                     )
 
         async def use_peers(group: list[Source], count: int) -> None:
             candidates = iter(group)
-            await run_concurrently(
-                *(try_sources(candidates, asyncio.Event()) for _ in range(count))
-            )
+            await run_concurrently(*(try_sources(candidates) for _ in range(count)))
 
         async def use_fallbacks(group: list[Source], count: int) -> None:
             """The first that answers decides, so that the origins together send a layer once."""
@@ -265,7 +269,7 @@ class WeightClient:
         layer: int,
         download: Download,
         get_priority: Callable[[], Priority],
-        on_chunk: Callable[[], None],
+        fallback_admitted: asyncio.Event | None,
     ) -> Outcome:
         """COMPLETE means that no range was left to request."""
         (name, address), link, outcome = source, self._endpoint.link, Outcome.COMPLETE
@@ -284,7 +288,14 @@ class WeightClient:
                     continue
                 start, end = download.take_range(grant.size_bytes)
                 traffic_class = priority.traffic_class
-                request = WeightRequest(layer, start, end - start, traffic_class, grant.bytes_per_s)
+                request = WeightRequest(
+                    layer,
+                    start,
+                    end - start,
+                    traffic_class,
+                    grant.bytes_per_s,
+                    has_peer_source=not fallback_admitted,
+                )
                 try:
                     chunk, payload = await client.request_chunk(request, WeightChunk)
                 except BaseException:
@@ -292,7 +303,8 @@ class WeightClient:
                     raise
                 if chunk.status == "ok" and len(payload) == end - start:
                     download.store_chunk(name, address, start, payload)
-                    on_chunk()
+                    if fallback_admitted:
+                        fallback_admitted.set()
                     self.received_bytes[traffic_class] += len(payload)
                     busy_until_s = get_time_s() + BUSY_SOURCE_TIMEOUT_S
                     await download.wait_for_writes()

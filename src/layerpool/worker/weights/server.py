@@ -90,21 +90,23 @@ class WeightServer:
 
     def _admit_upload(self, connection: Connection, request: WeightRequest) -> bool:
         now_s = get_time_s()
+        upload = (connection.peer.name, request.traffic_class, now_s)
+        active_classes = [c for c, s in self._uploads.values() if now_s - s < UPLOAD_TIMEOUT_S]
         if self._origin_model:  # it sends a layer once; the recipient passes it on
-            upload = (connection.peer.name, request.traffic_class, now_s)
             name, traffic_class, last_s = self._origin_recipients.get(request.layer, upload)
             is_taken = name != connection.peer.name and now_s - last_s < ORIGIN_EXCLUSION_S
             if is_taken and traffic_class <= request.traffic_class:
                 return False
-            self._origin_recipients[request.layer] = upload
-            return True
-        upload_count = sum(
-            traffic_class == request.traffic_class and now_s - last_s < UPLOAD_TIMEOUT_S
-            for traffic_class, last_s in self._uploads.values()
-        )
-        if connection not in self._uploads and upload_count >= MAX_PEER_UPLOAD_COUNT:
+            is_full = request.has_peer_source and any(
+                c <= request.traffic_class for c in active_classes
+            )
+        else:
+            is_full = active_classes.count(request.traffic_class) >= MAX_PEER_UPLOAD_COUNT
+        if is_full and connection not in self._uploads:
             return False
         self._uploads[connection] = (request.traffic_class, now_s)
+        if self._origin_model:
+            self._origin_recipients[request.layer] = upload
         return True
 
     def _read_model(self, model: Model, request: WeightRequest) -> Buffer | None:
