@@ -30,7 +30,7 @@ MIN_CHUNK_BYTES = 16 * 2**10
 UNMEASURED_CHUNK_BYTES = 256 * 2**10
 GAP_CHUNK_DURATION_S = 0.006  # of the link; no pacing spaces its packets
 MAX_ROUND_TRIP_S = 0.02
-COPY_CHUNK_DURATION_S = 0.024  # at the copy's rate
+COPY_CHUNK_DURATION_S = 0.04  # at the copy's rate
 # A throttled process runs for a part of each scheduler period, and its chunks in flight must keep
 # the link busy for the rest.
 THROTTLED_CHUNK_DURATION_S = 0.03
