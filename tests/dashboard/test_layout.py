@@ -100,6 +100,8 @@ async def test_narrow_window(dashboard):
 
 async def test_refresh_of_a_large_pool_changes_only_what_differs(dashboard, status):
     enlarge_status(status, 300, 18)
+    await expect(dashboard.locator("#nodes tr")).to_have_count(50)
+    await dashboard.get_by_role("button", name="Show all").click()
     await expect(dashboard.locator("#nodes tr")).to_have_count(300)
     await get_node_row(dashboard, "desk-000").locator("strong").select_text()
     await dashboard.mouse.move(0, 0)

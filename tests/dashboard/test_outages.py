@@ -54,9 +54,9 @@ async def test_frozen_and_restarted_coordinator(local_pool, page):
     await check_chat_answer(page, pool)
     await page.get_by_role("link", name="Pool").click()
     await expect(page.locator("#throughput rect.missing")).not_to_have_count(0)
-    for line in ("primary", "secondary"):
-        path = page.locator(f"#throughput path.{line}")
-        await expect(path).to_have_attribute("d", re.compile("M.*M"))
+    await expect(page.locator("#throughput path.primary")).to_have_attribute(
+        "d", re.compile("M.*M")
+    )
 
     await start_reproducible_chat(page)
     pool.kill_host("coordinator-0")
@@ -137,8 +137,10 @@ async def test_outage_of_an_idle_pool_stays_in_the_charts(local_pool, page):
     await check_chat_answer(page, pool)
     await page.get_by_role("link", name="Pool").click()
     await page.reload()
-    await expect(page.locator("#outages tbody tr").first).to_contain_text("did not serve")
-    duration = await page.locator("#outages [data-label=Duration]").first.text_content()
-    assert int(duration.removesuffix(" s")) >= 3
     for chart in ("throughput", "gap"):
         await expect(page.locator(f"#{chart} rect.outage").last).to_be_visible()
+    await page.get_by_role("link", name="History", exact=True).click()
+    await page.get_by_label("Kind of events").select_option("outages")
+    await expect(page.locator("#events tbody tr").first).to_contain_text("did not serve")
+    duration = await page.locator("#events [data-label=Duration]").first.text_content()
+    assert int(duration.removesuffix(" s")) >= 3

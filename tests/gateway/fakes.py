@@ -15,6 +15,7 @@ from layerpool.errors import UnknownNodeError
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.server import serve_gateway
+from layerpool.history.recorder import Fact, Observation
 from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.layout import DAY_S
 from layerpool.models.interface import ModelManifest, TokenLogprobs
@@ -201,6 +202,16 @@ class FakeBackend:
         self.streams.append(FakeStream(request, known_token_ids, pipeline_id, *arguments))
         self.streams[-1].cached_token_count = self.cached_token_count
         return self.streams[-1]
+
+    def get_unix_time_s(self):
+        return time.time()
+
+    def observe_pool(self):
+        conditions = [] if self.is_ready() else [Fact("not_serving", "no_workers", "None joined.")]
+        return Observation("coordinator-0", self.get_unix_time_s(), conditions=conditions)
+
+    async def replicate_history(self, database):
+        self.history_database = database
 
     def get_day_index(self):
         return int(time.time() // DAY_S) + self.day_offset

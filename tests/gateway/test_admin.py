@@ -31,6 +31,7 @@ async def test_routes_need_the_right_key(start_gateway, api_key, admin_key):
         "/v1/models": [401, 401, 200, 200],
         "/admin/status": [401, 401, 403, 200],
         "/admin/traffic": [401, 401, 403, 200],
+        "/admin/history": [401, 401, 403, 200],
         "/admin/keys": [401, 401, 403, 200],
         "/v1/unknown": [404, 404, 404, 404],
     }

@@ -13,6 +13,7 @@ import typer
 
 from layerpool.cli.access import DEFAULT_CLUSTER_PATH, find_coordinator_directory
 from layerpool.coordinator.config import CONFIG_VARIABLE, load_coordinator_config
+from layerpool.desktop.logs import log_in_background
 from layerpool.errors import LayerpoolError
 
 ConfigOption = Annotated[
@@ -208,7 +209,8 @@ def run_coordinator(
         except OSError as error:  # a coordinator may outlive its terminal
             logger.warning("cannot print the instructions: %s; the keys are in %s", error, path)
 
-    run_coordinator_process(config, report_ready)
+    with log_in_background():
+        run_coordinator_process(config, report_ready)
 
 
 def _get_data_directory(config_path: Path | None, data_directory: Path | None) -> Path:

@@ -12,6 +12,7 @@ from rich.table import Table
 
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import (
+    LONG_WAIT_S,
     Cutover,
     DrainReason,
     LossEffect,
@@ -131,6 +132,11 @@ def _list_hints(status: PoolStatus) -> Iterator[str]:
     """Explain the states that may not end without an action of the administrator."""
     if status.outage:
         yield str(status.outage)
+    if (wait := status.first_token_wait).max_wait_s >= LONG_WAIT_S:
+        yield (
+            f"Requests without a first token: {wait.request_count}. "
+            f"The oldest has waited {wait.max_wait_s:.0f} s."
+        )
     yield from (f"Warning: {warning}" for warning in status.warnings)
     if not any(node.transfers for node in status.nodes):
         for node in status.nodes:

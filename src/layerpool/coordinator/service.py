@@ -28,6 +28,14 @@ from layerpool.coordinator.ledger_host import LedgerHost
 from layerpool.coordinator.model_probes import ModelProbes
 from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
 from layerpool.coordinator.node_directory import NodeDirectory
+from layerpool.coordinator.observation import (
+    describe_cutover,
+    describe_outage,
+    list_key_conditions,
+    list_pool_conditions,
+    measure_pool,
+    sum_first_token_waits,
+)
 from layerpool.coordinator.peers import PeerLinks
 from layerpool.coordinator.risks import add_risks
 from layerpool.coordinator.samplers.pool import SamplerPool
@@ -47,6 +55,9 @@ from layerpool.errors import (
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, RoutedStream, Router
+from layerpool.history.database import HistoryDatabase
+from layerpool.history.recorder import Fact, Observation
+from layerpool.history.replication import HistoryReplicator
 from layerpool.leader.pipeline import WorkerMessage
 from layerpool.ledger.layout import DAY_S
 from layerpool.ledger.retention import Retention
@@ -168,6 +179,9 @@ class Coordinator:
             self._router,
             self._lease,
         )
+        self._history_replicator = HistoryReplicator(
+            self._endpoint, lambda: set(self._state.coordinators.values()) - {self._address}
+        )
         self._leaders: dict[int, PipelineLeader] = {}
         self._search_budget = SearchBudget()
         self._samplers = SamplerPool(model, self._tasks)
@@ -187,6 +201,7 @@ class Coordinator:
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
             "ledger": self._ledger_host.serve_gateway,
+            "history": self._history_replicator.serve_peer,
             "weights": WeightServer(
                 self._endpoint.link, lambda layer: None, self._model
             ).serve_weights,
@@ -274,8 +289,31 @@ class Coordinator:
     def is_serving(self) -> bool:
         return self._router.is_ready
 
+    def get_unix_time_s(self) -> float:
+        return self._peers.get_median_unix_time_s()
+
     def get_day_index(self) -> int:
-        return int(self._peers.get_median_unix_time_s() // DAY_S)
+        return int(self.get_unix_time_s() // DAY_S)
+
+    def observe_pool(self) -> Observation:
+        """Only the manager describes the desktops, so that each event is recorded once."""
+        name, reports, is_ready = self._settings.name, self._list_reports(), self.is_ready()
+        is_settled = self._is_manager() and get_time_s() - self._started_s > WORKER_RECONNECT_S
+        conditions = list_key_conditions(self._router.first_token_waits, self.api_keys, name)
+        if is_settled or not is_ready:
+            nodes, outage, _ = self._monitor.describe_pool(self._state, reports, {})
+            if is_settled and not self._silence.is_reconnecting:
+                conditions += list_pool_conditions(reports, nodes)
+            if not is_ready:
+                conditions.append(describe_outage(outage, name))
+        cutovers = [x for leader in self._leaders.values() for x in leader.take_new_cutovers()]
+        moves = [describe_cutover(cutover) for cutover in cutovers if cutover.moves]
+        measures = measure_pool(reports, conditions)
+        measures.move_count = len(moves)
+        return Observation(name, self.get_unix_time_s(), measures, conditions, moves)
+
+    async def replicate_history(self, database: HistoryDatabase) -> None:
+        await self._history_replicator.replicate_forever(database)
 
     def is_isolated(self) -> bool:
         is_cut_off = self._lease.has_lapsed or self._ledger_host.is_unreachable
@@ -306,6 +344,7 @@ class Coordinator:
             is_admitting=self.is_admitting(),
             ledger=self._state.ledger[0].rpartition(" ")[0] if self._state.ledger else None,
             is_inferring_switches=self._surveyor.is_survey_due(),
+            first_token_wait=sum_first_token_waits(self._list_reports()),
         )
         manifest = self._model.manifest
         return add_risks(manifest, add_switches(manifest, status, self._workers))
@@ -474,6 +513,7 @@ class Coordinator:
             self._layer_files.missing_layers,
             reaches_leader=self._router.reaches_leader,
             unix_time_s=get_unix_time_s(),
+            first_token_wait=self._router.first_token_waits.summarize_waits(),
         )
 
     def _create_status_reply(self) -> StatusReply:

@@ -87,6 +87,12 @@ class SilenceFilter:
             )
         )
 
+    @property
+    def is_reconnecting(self) -> bool:
+        """Whether the workers' sessions may still reflect a freeze of this process."""
+        self._detect_freeze()
+        return self._has_frozen_recently()
+
     def _detect_freeze(self) -> None:
         if get_boot_time_s() - self._checked_boot_time_s > MAX_REPORT_DELAY_S:
             self._freeze_end_s = get_time_s()

@@ -33,6 +33,20 @@ class LogLevel(StrEnum):
     ERROR = "error"
 
 
+def _get_fields(record: logging.LogRecord) -> dict[str, object]:
+    """Return the values that a caller has passed as `extra={"fields": ...}`, unless None."""
+    return {key: x for key, x in getattr(record, "fields", {}).items() if x is not None}
+
+
+class TextFormatter(logging.Formatter):
+    def __init__(self) -> None:
+        super().__init__("%(asctime)s %(levelname)-7s %(message)s", "%X")
+
+    def formatMessage(self, record: logging.LogRecord) -> str:
+        pairs = (f"{key}={json.dumps(value)}" for key, value in _get_fields(record).items())
+        return " ".join((super().formatMessage(record), *pairs))
+
+
 class JsonFormatter(logging.Formatter):
     def format(self, record: logging.LogRecord) -> str:
         fields: dict[str, object] = {
@@ -40,6 +54,7 @@ class JsonFormatter(logging.Formatter):
             "level": record.levelname.lower(),
             "logger": record.name,
             "message": record.getMessage()[:MAX_FIELD_CHARACTERS],
+            **_get_fields(record),
         }
         if record.exc_info:
             fields["exception"] = self.formatException(record.exc_info)[-MAX_FIELD_CHARACTERS:]
@@ -56,6 +71,8 @@ class RateLimitFilter(logging.Filter):
         self._windows: dict[tuple[str, int], tuple[float, int]] = {}
 
     def filter(self, record: logging.LogRecord) -> bool:
+        if getattr(record, "is_rate_exempt", False):
+            return True
         call_site = (record.pathname, record.lineno)
         start_s, record_count = self._windows.get(call_site, (record.created, 0))
         if abs(record.created - start_s) >= RATE_WINDOW_S:
@@ -101,7 +118,7 @@ def _create_handler(log_file: Path | None) -> logging.Handler:
 def configure_logging(level: LogLevel, log_file: Path | None) -> None:
     handler = _create_handler(log_file)
     if log_file is None and sys.stderr.isatty():
-        handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)-7s %(message)s", "%X"))
+        handler.setFormatter(TextFormatter())
     else:
         handler.setFormatter(JsonFormatter())
     handler.addFilter(RateLimitFilter())

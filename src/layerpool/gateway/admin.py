@@ -113,9 +113,7 @@ class AdminApi:
         traffic = {
             "unix_time_s": get_unix_time_s(),
             "gateway_id": self._metrics.gateway_id,
-            "samples": list(self._metrics.history),
-            "start_unix_time_s": self._metrics.outage_log.start_unix_time_s,
-            "outages": self._metrics.outage_log.outages,
+            "samples": list(self._metrics.recent_samples),
             "prefix_query_count": self._metrics.prefix_query_count,
             "prefix_hit_count": self._metrics.prefix_hit_count,
         }

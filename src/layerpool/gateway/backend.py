@@ -6,6 +6,8 @@ from collections.abc import Callable
 from typing import Protocol
 
 from layerpool.desktop.pool_limits import PoolLimits
+from layerpool.history.database import HistoryDatabase
+from layerpool.history.recorder import Observation
 from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.service import LedgerService
 from layerpool.models.interface import ModelManifest, TokenLogprobs
@@ -92,6 +94,15 @@ class PoolBackend(Protocol):
 
     def is_admitting(self) -> bool:
         """Return whether new requests are accepted. Unless the pool is ready, they wait."""
+
+    def get_unix_time_s(self) -> float:
+        """Return the time of the majority of the coordinators."""
+
+    def observe_pool(self) -> Observation:
+        """Describe the pool for its history, with the moves since the previous call."""
+
+    async def replicate_history(self, database: HistoryDatabase) -> None:
+        """Exchange the history with the other coordinators, until cancelled."""
 
     def get_day_index(self) -> int:
         """Return the whole UTC days since the Unix epoch, by the majority of the coordinators."""

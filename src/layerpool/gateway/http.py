@@ -23,6 +23,7 @@ from layerpool.errors import (
 from layerpool.models.exact_json import encode_exact_json
 from layerpool.store.interface import StoreUnavailableError
 
+ERROR_CODE = web.ResponseKey("error_code", str)
 RETRY_AFTER_S = 2
 PROXY_RETRY_HEADER = "X-Proxy-Retries-503"
 
@@ -124,6 +125,7 @@ def check_expect_header(handler: RequestHandler) -> RequestHandler:
 
 def _create_error_response(api_error: ApiError) -> web.Response:
     response = create_json_response({"error": api_error.to_json()}, api_error.status)
+    response[ERROR_CODE] = api_error.code
     if api_error.status in (429, 503):
         response.headers["Retry-After"] = str(RETRY_AFTER_S)
     elif api_error.status == 401:

@@ -1,11 +1,10 @@
-"""Prometheus metrics, and the recent traffic that the dashboard plots."""
+"""Prometheus metrics, and the traffic of each second for the history."""
 
 from __future__ import annotations
 
-import asyncio
 import collections
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import accumulate
 from typing import get_args
 
@@ -20,11 +19,10 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from layerpool.environment import get_random, get_time_s, get_unix_time_s
-from layerpool.gateway.dashboard.outage_log import OutageLog
+from layerpool.protocol.history import Measures
 from layerpool.protocol.status import DiagnosisCause, PoolStatus
 
-HISTORY_INTERVAL_S = 1.0
-HISTORY_SAMPLE_COUNT = 600
+RECENT_SAMPLE_COUNT = 600
 
 _GAP_BUCKETS_S = (0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10, 30, 120)
 _LATENCY_BUCKETS_S = (0.1, 0.25, 0.5, 1, 2.5, 5, 10, 20, 40, 80, 160, 320, 640, 1280, 2560)
@@ -92,61 +90,75 @@ class Metrics:
         self._latency = self._create_histogram(
             "e2e_request_latency_seconds", "From admission to the last token.", _LATENCY_BUCKETS_S
         )
-        self.gateway_id = get_random().randbytes(8).hex()  # identifies the source of `history`
-        self.history: collections.deque[TrafficSample] = collections.deque(
-            maxlen=HISTORY_SAMPLE_COUNT
+        self.gateway_id = get_random().randbytes(8).hex()  # identifies the source of the samples
+        self.recent_samples: collections.deque[TrafficSample] = collections.deque(
+            maxlen=RECENT_SAMPLE_COUNT
         )
-        self.outage_log = OutageLog(get_unix_time_s())
         self.prefix_query_count = self.prefix_hit_count = 0
-        self._interval_token_count = 0
-        self._interval_gaps_s: list[float] = []
+        self._interval, self._interval_start_s = Measures(), get_time_s()
 
     def record_prompt(self, token_count: int) -> None:
         self._prompt_tokens.inc(token_count)
+        self._interval.request_count += 1
+        self._interval.prompt_token_count += token_count
 
     def record_prefix_lookup(self, prompt_token_count: int, cached_token_count: int) -> None:
         self._prefix_queries.inc(prompt_token_count)
         self._prefix_hits.inc(cached_token_count)
         self.prefix_query_count += prompt_token_count
         self.prefix_hit_count += cached_token_count
+        self._interval.looked_up_token_count += prompt_token_count
+        self._interval.reused_token_count += cached_token_count
 
     def record_saved_usage(self, token_count: int, complete_request_count: int) -> None:
         """Only the store can tell what a gateway that was cut off has counted."""
         self._successes.inc(complete_request_count)
         self._generated_tokens.inc(token_count)
 
-    def record_tokens(self, token_count: int, elapsed_s: float, is_first: bool) -> None:
-        self._interval_token_count += token_count
+    def record_tokens(
+        self, token_count: int, elapsed_s: float, is_first: bool, is_batch: bool
+    ) -> None:
+        """No user waits for a batch request, so the history omits its times."""
+        interval = self._interval
+        interval.token_count += token_count
         if is_first:
             self._first_token_time.observe(elapsed_s)
+            if not is_batch:
+                interval.first_token_count += 1
+                interval.first_token_sum_s += elapsed_s
+                interval.max_first_token_s = max(interval.max_first_token_s, elapsed_s)
         else:
             self._gaps.record_gap(elapsed_s)
-            self._interval_gaps_s.append(elapsed_s)
+            if not is_batch:
+                interval.gap_count += 1
+                interval.gap_sum_s += elapsed_s
+                if elapsed_s > interval.max_gap_s:
+                    interval.max_gap_s = elapsed_s
 
     def record_completion(self, elapsed_s: float) -> None:
         self._latency.observe(elapsed_s)
 
     def record_rejection(self) -> None:
         self._rejections.inc()
+        self._interval.refusal_count += 1
 
     def record_stream_error(self, code: str) -> None:
         self._errors.labels(self._model_name, code).inc()
+        self._interval.error_count += code != "cancelled"
 
-    async def sample_forever(self, is_ready: Callable[[], bool]) -> None:
-        while True:
-            start_s = get_time_s()
-            await asyncio.sleep(HISTORY_INTERVAL_S)
-            gaps_s = self._interval_gaps_s
-            sample = TrafficSample(
-                unix_time_s=get_unix_time_s(),
-                tokens_per_s=self._interval_token_count / (get_time_s() - start_s),
-                mean_gap_s=sum(gaps_s) / len(gaps_s) if gaps_s else None,
-                max_gap_s=max(gaps_s, default=None),
-                is_ready=is_ready(),
-            )
-            self.history.append(sample)
-            self.outage_log.record_sample(sample.unix_time_s, sample.is_ready)
-            self._interval_token_count, self._interval_gaps_s = 0, []
+    def finish_interval(self, is_ready: bool) -> Measures:
+        """Return the traffic since the previous call."""
+        interval, start_s = self._interval, self._interval_start_s
+        self._interval, self._interval_start_s = Measures(), get_time_s()
+        sample = TrafficSample(
+            unix_time_s=get_unix_time_s(),
+            tokens_per_s=interval.token_count / (self._interval_start_s - start_s),
+            mean_gap_s=interval.gap_sum_s / interval.gap_count if interval.gap_count else None,
+            max_gap_s=interval.max_gap_s or None,
+            is_ready=is_ready,
+        )
+        self.recent_samples.append(sample)
+        return interval
 
     def render_text(self, status: PoolStatus | None) -> bytes:
         text = generate_latest(self._registry)
@@ -178,6 +190,7 @@ class _StatusCollector(Collector):
         cache_capacity = sum(load.cache_token_capacity for load in loads)
         cache_usage = sum(load.cache_token_count for load in loads) / max(cache_capacity, 1)
         single_copy_count = sum(len(pipeline.single_copy_layers) for pipeline in status.pipelines)
+        wait_s = status.first_token_wait.max_wait_s
         critical_count = sum(node.loss_effect == "outage" for node in status.nodes)
         for name, description, total in (
             ("ready", "1 if the pool generates tokens.", status.is_ready),
@@ -187,6 +200,7 @@ class _StatusCollector(Collector):
             ("critical_nodes", "Nodes whose loss would stop the pool.", critical_count),
             ("requests_running", "Requests decoding.", sum(x.running_count for x in loads)),
             ("requests_waiting", "Requests queued.", sum(x.waiting_count for x in loads)),
+            ("first_token_wait_seconds", "The longest current wait.", wait_s),
             ("kv_cache_usage_ratio", "Cache in use, from 0 to 1.", cache_usage),
         ):
             yield self._create_family(name, description, None, {"": total})

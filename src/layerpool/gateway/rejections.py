@@ -1,11 +1,15 @@
-"""Counts the new requests that are refused, whichever step of their handling refuses them."""
+"""Counts and logs the new requests that are refused, at whichever step of their handling."""
 
 from __future__ import annotations
 
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from layerpool.environment import get_time_s
+from layerpool.gateway.http import ERROR_CODE
+from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.request_log import log_refusal
 
 IS_ADMITTED = web.RequestKey("is_admitted", bool)
 
@@ -17,10 +21,14 @@ def create_rejection_counter(metrics: Metrics) -> Middleware:
 
     @web.middleware
     async def count_rejection(request: web.Request, handler: Handler) -> web.StreamResponse:
+        start_s = get_time_s()
         response = await handler(request)
         is_new_request = request.path in _ADMISSION_PATHS and IS_ADMITTED not in request
-        if is_new_request and response.status in (429, 503):
-            metrics.record_rejection()
+        if is_new_request and ERROR_CODE in response:
+            key, duration_s = request.get(API_KEY), get_time_s() - start_s
+            log_refusal(request.path, key, response.status, response[ERROR_CODE], duration_s)
+            if response.status in (429, 503):
+                metrics.record_rejection()
         return response
 
     return count_rejection

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolUnavailableError, PromptTooLargeError
+from layerpool.gateway.first_token_waits import FirstTokenWaits
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.block_hashes import extend_block_hashes
 from layerpool.protocol.messages import (
@@ -99,6 +100,7 @@ class RoutedStream:
 class Router:
     def __init__(self, manifest: ModelManifest, max_waiting_count: int) -> None:
         self.leaders: dict[int, LeaderSession] = {}
+        self.first_token_waits = FirstTokenWaits()
         self._manifest = manifest
         self._max_waiting_count = max_waiting_count
         self._layout = PoolLayout()
@@ -178,6 +180,7 @@ class Router:
         if not is_new:
             stream.relocatable_s = get_time_s() + RESUME_RELOCATION_DELAY_S
         self._streams[request.request_id] = stream
+        self.first_token_waits.add_request(request, stream.token_ids)
         self._route_stream(stream)
         return stream
 
@@ -190,6 +193,7 @@ class Router:
         request_id = stream.request.request_id
         if self._streams.get(request_id) is stream:
             del self._streams[request_id]
+            self.first_token_waits.remove_request(request_id)
             self._detach_request(request_id)
 
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:

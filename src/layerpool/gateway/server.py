@@ -24,6 +24,7 @@ from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S, end_started_response
 from layerpool.gateway.event_stream import EventStreams
+from layerpool.gateway.history_api import HistoryApi
 from layerpool.gateway.http import check_expect_header, convert_errors, create_json_response
 from layerpool.gateway.https import (
     HttpsSettings,
@@ -42,6 +43,7 @@ from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
 from layerpool.gateway.openai.responses import ResponsesApi
 from layerpool.gateway.openai.tokenization import TokenizationApi
 from layerpool.gateway.rejections import create_rejection_counter
+from layerpool.gateway.request_log import RequestLog
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.unstored_grants import UnstoredGrants
@@ -76,9 +78,12 @@ async def serve_gateway(
     metrics = Metrics(model_name)
     stall_timeout_s = settings.stall_timeout_s
     grants = UnstoredGrants(backend.ledger, data_directory)
-    registry = GenerationRegistry(backend, store, model, api_keys, metrics, settings, grants)
+    registry = GenerationRegistry(
+        backend, store, model, api_keys, metrics, settings, grants, RequestLog(api_keys)
+    )
     admissions = Admissions(registry)
     batches = BatchSupervisor(registry, admissions, api_keys, settings)
+    history = HistoryApi(backend, metrics, data_directory)
     event_streams = EventStreams(stall_timeout_s, backend.is_isolated)
 
     public_routes = [*get_dashboard_routes(), create_authority_route(https, api_keys)]
@@ -111,6 +116,7 @@ async def serve_gateway(
             *BatchesApi(store, model, api_keys, settings).get_routes(),
             *_get_model_routes(model.manifest),
             *AdminApi(backend, api_keys, metrics, get_worker_token).get_routes(),
+            *history.get_routes(),
             *public_routes,
         ]
     )
@@ -133,7 +139,7 @@ async def serve_gateway(
                 tasks.create_task(batches.supervise_forever())
                 tasks.create_task(event_streams.keep_alive_forever())
                 tasks.create_task(api_keys.synchronize_forever())
-                tasks.create_task(metrics.sample_forever(backend.is_ready))
+                tasks.create_task(history.record_forever())
                 tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
         registry.begin_shutdown()
@@ -141,6 +147,7 @@ async def serve_gateway(
         admissions.close()
         await registry.finish_shutdown()
         await grants.finish_writes()
+        await history.close()
 
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:

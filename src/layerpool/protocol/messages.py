@@ -16,7 +16,7 @@ from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.plans import Holding, Plan, Stage
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.routes import Lane, Route
-from layerpool.protocol.status import PipelineLoad, PipelineStatus, Transfer
+from layerpool.protocol.status import FirstTokenWait, PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
 PROTOCOL_VERSION = 5
@@ -33,7 +33,9 @@ MIN_REPORT_INTERVAL_S = 0.5
 LINK_PROBE_LAYER = -1
 """A `WeightRequest` for this layer returns zeros, to measure the link."""
 
-Channel = Literal["control", "peer", "ledger", "activations", "prompts", "cache", "weights", "echo"]
+Channel = Literal[
+    "control", "peer", "ledger", "history", "activations", "prompts", "cache", "weights", "echo"
+]
 
 RetainedLengths = tuple[tuple[int, int], ...]
 """Pairs `(end_layer, length)`, by layer: the cache that survived a failure, run-length encoded."""
@@ -660,6 +662,9 @@ class CoordinatorReport(Message, frozen=True):
     missing_layers: frozenset[int] = frozenset()  # whose weights it cannot supply to workers
     reaches_leader: bool = False  # its gateway has a current report of some pipeline
     unix_time_s: float = 0.0
+    first_token_wait: FirstTokenWait = msgspec.field(
+        default_factory=FirstTokenWait
+    )  # its gateway's
 
 
 class MemberStatus(Record, frozen=True):

@@ -10,6 +10,9 @@ import msgspec
 
 from layerpool.protocol.plans import Stage
 
+LONG_WAIT_S = 10.0
+"""From this wait for a first token on, `layerpool status` and the dashboard report it."""
+
 NodeState = Literal[
     "serving",  # owns layers
     "spare",  # may own layers, and owns none
@@ -184,6 +187,13 @@ class SwitchStatus(msgspec.Struct, kw_only=True):
     replayed_stream_count: int  # those of the pipelines that would lose a layer's every copy
 
 
+class FirstTokenWait(msgspec.Struct, frozen=True):
+    """The requests of interactive priority that have no token yet."""
+
+    request_count: int = 0
+    max_wait_s: float = 0.0
+
+
 class PoolStatus(msgspec.Struct, kw_only=True):
     model: str
     layer_count: int
@@ -198,6 +208,7 @@ class PoolStatus(msgspec.Struct, kw_only=True):
     ledger: str | None = None  # the coordinator that has claimed the request ledger
     switches: list[SwitchStatus] = []
     is_inferring_switches: bool = False  # a survey is due or running
+    first_token_wait: FirstTokenWait = msgspec.field(default_factory=FirstTokenWait)
 
 
 def format_layers(layers: Iterable[int]) -> str:

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 import msgspec
 
 from layerpool.errors import LayerpoolError
-from layerpool.protocol import ledger  # noqa: F401  (defines further subclasses of `Message`)
+from layerpool.protocol import history, ledger  # noqa: F401  (define further subclasses of `Message`)
 from layerpool.protocol.messages import Message
 
 PREFIX = struct.Struct("<II")

@@ -45,7 +45,7 @@ export function moveFocus(element) {
 
 function createNode(parent, item) {
   if (!item.tag) return document.createTextNode(item);
-  const isSvg = parent.namespaceURI === SVG_NAMESPACE;
+  const isSvg = item.tag === "svg" || parent.namespaceURI === SVG_NAMESPACE;
   return updateNode(
     isSvg ? document.createElementNS(SVG_NAMESPACE, item.tag) : document.createElement(item.tag),
     item);

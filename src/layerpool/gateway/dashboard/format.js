@@ -2,19 +2,35 @@
 
 const NUMBER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const QUANTITY_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
+const MINUTE_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
+const DAY_FORMAT = new Intl.DateTimeFormat("en-GB", { weekday: "short", day: "numeric" });
 const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
+const MAX_NAME_COUNT = 3;
 
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 export const formatNumber = (value) => NUMBER_FORMAT.format(value);
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
-export const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
+export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 export const formatTime = (unixTimeS) => TIME_FORMAT.format(1000 * unixTimeS);
+export const formatMinute = (unixTimeS) => MINUTE_FORMAT.format(1000 * unixTimeS);
+export const formatDay = (unixTimeS) => DAY_FORMAT.format(1000 * unixTimeS);
+export const formatQuantity = (value) => (value < 100 ? QUANTITY_FORMAT : NUMBER_FORMAT).format(value);
+export const formatSeconds = (durationS) =>
+  `${durationS < 10 ? Number(durationS.toPrecision(2)) : formatNumber(durationS)}\u00a0s`;
+
+export function formatNames(names) {
+  const omittedCount = names.length > MAX_NAME_COUNT + 1 ? names.length - MAX_NAME_COUNT : 0;
+  const items = omittedCount ? [...names.slice(0, MAX_NAME_COUNT), `${omittedCount} others`] : names;
+  return new Intl.ListFormat("en-GB").format(items);
+}
 
 export function formatDuration(durationS) {
   const roundedS = Math.round(durationS);
   const minutes = Math.floor(roundedS / 60);
-  if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
-  return minutes ? `${minutes} min ${roundedS % 60} s` : `${roundedS} s`;
+  const parts = minutes >= 60 ? [[Math.floor(minutes / 60), "h"], [minutes % 60, "min"]]
+    : [[minutes, "min"], [roundedS % 60, "s"]];
+  return parts.filter(([count]) => count).map((part) => part.join(" ")).join(" ") || "0 s";
 }
 
 /** Includes the date unless it is today. */

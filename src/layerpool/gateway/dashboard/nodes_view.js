@@ -14,6 +14,7 @@ import { describeButton, ignoreRepeatedClicks, runOperation } from "./operations
 import { describeBar } from "./widgets.js";
 
 const COLUMN_COUNT = 8;
+const MAX_ROW_COUNT = 50; // until “Show all”; each row costs time at every refresh
 const MAX_RANGE_COUNT = 4; // in a row's text; its strip and its tooltip have all
 const LOSS_EFFECTS = {
   none: ["good", "streams continue"],
@@ -64,11 +65,16 @@ const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 export class NodesView {
   #api;
   #status = null;
+  #showsAll = false;
 
   constructor(api) {
     this.#api = api;
     getElement("node-filter").oninput = () => this.render(this.#status);
     getElement("attention-filter").onchange = () => this.render(this.#status);
+    getElement("show-all").onclick = () => {
+      this.#showsAll = !this.#showsAll;
+      this.render(this.#status);
+    };
     getElement("add-desktop").onclick = ignoreRepeatedClicks(
       () => runOperation("join", "Fetching the join command", () => this.#showJoinCommand()));
     getElement("rebalancing").onclick = ignoreRepeatedClicks(() => this.#toggleRebalancing());
@@ -85,12 +91,17 @@ export class NodesView {
       (filterText === `pipeline ${node.pipeline_id}` ||
         `${node.name} ${node.address} ${interpretState(node).label}`.toLowerCase().includes(filterText));
     const pipelines = new Map(status.pipelines.map((pipeline) => [pipeline.pipeline_id, pipeline]));
-    const rows = status.nodes.filter((node) => isMatching(node) || node.name === hoveredName)
-      .sort((a, b) => a.is_origin - b.is_origin || compareNames(a.name, b.name))
+    const nodes = status.nodes.filter((node) => isMatching(node) || node.name === hoveredName)
+      .sort((a, b) => a.is_origin - b.is_origin || compareNames(a.name, b.name));
+    const rows = nodes.filter((node, index) => this.#showsAll || index < MAX_ROW_COUNT || node.name === hoveredName)
       .map((node) => this.#describeNodeRow(node, pipelines.get(node.pipeline_id)));
     const emptyRow = describe("tr", {}, describe("td", { colspan: COLUMN_COUNT, class: "muted" },
       status.nodes.length ? "No desktops match." : "No desktop has joined."));
     render(getElement("nodes"), rows.length ? rows : emptyRow);
+    getElement("row-limit").hidden = nodes.length <= MAX_ROW_COUNT;
+    render(getElement("row-count"), `${rows.length} of ${nodes.length} are shown.`);
+    render(getElement("show-all"), this.#showsAll ? `Show only ${MAX_ROW_COUNT}` : "Show all");
+    render(getElement("attention-count"), `(${status.nodes.filter(needsAttention).length})`);
     render(getElement("layer-axis"), `Layers 0 to ${status.layer_count - 1}`);
     render(getElement("rebalancing"),
       status.is_rebalancing_enabled ? "Turn rebalancing off" : "Turn rebalancing on");

@@ -5,22 +5,24 @@ import { ChatView } from "./chat_view.js";
 import { discardDialogs } from "./dialogs.js";
 import { getElement, moveFocus, render } from "./dom.js";
 import { formatTime } from "./format.js";
+import { HistoryView } from "./history_view.js";
 import { KeysView } from "./keys_view.js";
 import { formatError } from "./messages.js";
 import { discardOperations } from "./operations.js";
 import { PoolView } from "./pool_view.js";
 import { keepHoveredRowInPlace } from "./scroll_anchor.js";
+import { StallTimer } from "./stall_timer.js";
 import { interpretHealth, interpretReadiness } from "./summary_view.js";
 
 const POLL_INTERVAL_MS = 1000;
-const KEYS_POLL_INTERVAL_MS = 10000;
-const BATCHES_POLL_INTERVAL_MS = 3000;
+const REFRESH_INTERVALS_MS = { pool: 2000, history: 1000, batches: 3000, keys: 10000 };
 const STALE_TIMEOUT_MS = 3000; // a request that takes longer continues, but the data is marked
-const VIEW_NAMES = ["pool", "batches", "keys", "chat"];
+const VIEW_NAMES = ["pool", "history", "batches", "keys", "chat"];
 const DATA_ELEMENT_IDS = [
-  "model", "summary", "diagnoses", "throughput", "gap", "nodes", "pipelines", "moves",
-  "transfers", "outages", "history-note", "key-table", "keys-error", "usage", "batch-table",
-  "batches-error",
+  "model", "summary", "diagnoses", "pool-charts", "charts-error", "nodes", "pipelines", "moves",
+  "transfers", "switches", "key-table", "keys-error", "usage", "batch-table",
+  "batches-error", "history-charts", "history-error", "history-note", "range-text", "slow-periods",
+  "events", "event-note",
 ];
 
 export function showHealth({ label, className }) {
@@ -33,9 +35,11 @@ export class Session {
   #isAdmin;
   #reportInvalidKey;
   #poolView;
+  #historyView;
   #batchesView;
   #keysView;
   #chatView;
+  #stallTimer = new StallTimer();
   #viewName = null;
   #lastDataUnixS = null;
   #viewTimer;
@@ -46,12 +50,14 @@ export class Session {
     this.#isAdmin = isAdmin;
     this.#reportInvalidKey = reportInvalidKey;
     this.#poolView = new PoolView(api);
+    this.#historyView = new HistoryView(api);
     this.#batchesView = new BatchesView(api);
     this.#keysView = new KeysView(api);
     this.#chatView = new ChatView(api);
     getElement("views").hidden = !isAdmin;
     window.onhashchange = () => this.#selectView();
-    window.onresize = () => this.#renderPool();
+    window.onresize = () =>
+      (this.#viewName === "history" ? this.#historyView.render() : this.#renderPool());
     showHealth({ label: "Connecting…", className: "muted" });
     this.#selectView();
     this.#pollForever();
@@ -76,27 +82,28 @@ export class Session {
   }
 
   #selectView() {
-    const requestedName = VIEW_NAMES.find((name) => location.hash === `#${name}`) ?? "pool";
+    const previousName = this.#viewName;
+    const requestedName = VIEW_NAMES.find((name) => location.hash.split("?")[0] === `#${name}`) ?? "pool";
     this.#viewName = this.#isAdmin ? requestedName : "chat";
     for (const name of VIEW_NAMES) {
       getElement(`${name}-view`).hidden = name !== this.#viewName;
       getElement(`${name}-link`).ariaCurrent = name === this.#viewName ? "page" : null;
     }
     clearInterval(this.#viewTimer);
-    if (this.#viewName === "keys") {
-      const refreshKeys = () => this.#keysView.refreshKeys();
-      refreshKeys();
-      this.#viewTimer = setInterval(refreshKeys, KEYS_POLL_INTERVAL_MS);
-    }
-    if (this.#viewName === "batches") {
-      const refreshBatches = () => this.#batchesView.refreshBatches();
-      refreshBatches();
-      this.#viewTimer = setInterval(refreshBatches, BATCHES_POLL_INTERVAL_MS);
+    const refreshView = {
+      pool: () => this.#poolView.refreshHistory(),
+      history: () => this.#historyView.refreshHistory(),
+      batches: () => this.#batchesView.refreshBatches(),
+      keys: () => this.#keysView.refreshKeys(),
+    }[this.#viewName];
+    if (refreshView) {
+      refreshView();
+      this.#viewTimer = setInterval(refreshView, REFRESH_INTERVALS_MS[this.#viewName]);
     }
     if (this.#viewName === "chat") {
       getElement("chat-input").focus();
       this.#chatView.scrollToEnd();
-    } else {
+    } else if (this.#viewName !== previousName) {
       moveFocus(getElement(`${this.#viewName}-view`));
     }
     scrollTo(0, 0);
@@ -125,11 +132,10 @@ export class Session {
   }
 
   async #fetchAdminData() {
-    const [status, traffic] = await Promise.all(
-      ["admin/status", "admin/traffic"].map((path) => this.#api.fetchJson("GET", path)));
-    this.#poolView.addData(status, traffic);
+    const status = await this.#api.fetchJson("GET", "admin/status");
+    this.#poolView.setStatus(status);
     const model = `${status.model}, ${status.layer_count} layers`;
-    const health = interpretHealth(status, this.#poolView.stallDurationS);
+    const health = interpretHealth(status, this.#stallTimer.measureDurationS(status));
     return { model, health, isReady: status.is_ready };
   }
 

@@ -4,14 +4,22 @@ import { describe, describeText, getElement, render } from "./dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercent, sum } from "./format.js";
 import { describeMessage } from "./messages.js";
 import { countRequests, hasFailed, isDesktop, isDown } from "./node_state.js";
+import { LONG_WAIT_S } from "./slow_periods.js";
 
-const MIN_STALL_DURATION_S = 10;
+const MAX_POINT_AGE_S = 6;
 
 /** Returns the `label` and the CSS `className` of what any key may know of the pool's health. */
 export function interpretReadiness({ is_ready: isReady, is_admitting: isAdmitting }) {
   if (isReady) return { label: "Ready", className: "good" };
   return isAdmitting ? { label: "Loading: requests wait", className: "warning" }
     : { label: "Refusing requests", className: "bad" };
+}
+
+function formatWait({ request_count: requestCount, max_wait_s: waitS }, stallDurationS) {
+  if (waitS >= LONG_WAIT_S) {
+    return `Users wait: ${formatCount(requestCount, "request")} without a first token, for up to ${formatDuration(waitS)}`;
+  }
+  return stallDurationS >= LONG_WAIT_S && `Requests wait: no token for ${formatDuration(stallDurationS)}`;
 }
 
 function interpretFaults(status, stallDurationS) {
@@ -28,8 +36,8 @@ function interpretFaults(status, stallDurationS) {
     slowCount && formatCount(slowCount, "slow desktop"),
   ].filter(Boolean);
   const labels = [
+    formatWait(status.first_token_wait, stallDurationS),
     fault && `Serving, with ${fault}`,
-    stallDurationS >= MIN_STALL_DURATION_S && `Requests wait: no token for ${formatDuration(stallDurationS)}`,
   ].filter(Boolean);
   return labels.length ? { label: labels.join(" · "), className: "warning" } : interpretReadiness(status);
 }
@@ -53,8 +61,12 @@ function describeOutage({ outage, is_admitting: isAdmitting }) {
   return describeDiagnosis(outage, className, "New requests are accepted, and wait. ");
 }
 
-/** `tokensPerS` and `prefixHitRate` are null while they are unknown. */
-export function renderSummary(status, tokensPerS, prefixHitRate) {
+/** `history` has the last minutes, and is null while they are unknown. */
+export function renderSummary(status, history) {
+  const points = history?.points ?? [];
+  const recentPoints = points.filter((point) => point.unix_time_s >= history.end_unix_time_s - MAX_POINT_AGE_S);
+  const sumField = (items, name) => sum(items.map((item) => item[name]));
+  const lookupCount = sumField(points, "looked_up_token_count");
   const sumLoads = (name) => sum(status.pipelines.map((pipeline) => pipeline.load[name]));
   const requestCounts = status.pipelines.map(countRequests);
   const cacheCapacity = sumLoads("cache_token_capacity");
@@ -62,12 +74,13 @@ export function renderSummary(status, tokensPerS, prefixHitRate) {
   const assessed = desktops.filter((node) => node.loss_effect !== null);
   const formatShare = (nodes, isCounted) => `${nodes.filter(isCounted).length} of ${nodes.length}`;
   const figures = {
-    "tokens per second": tokensPerS === null ? "–" : formatNumber(tokensPerS),
+    "tokens per second":
+      recentPoints.length ? formatNumber(sumField(recentPoints, "tokens_per_s") / recentPoints.length) : "–",
     "running requests": formatNumber(sum(requestCounts.map(({ running }) => running))),
     [status.is_admitting ? "waiting requests" : "earlier requests on hold"]:
       formatNumber(sum(requestCounts.map(({ waiting }) => waiting))),
     "cache in use": cacheCapacity ? formatPercent(sumLoads("cache_token_count") / cacheCapacity) : "–",
-    "prompt tokens reused": prefixHitRate === null ? "–" : formatPercent(prefixHitRate),
+    "prompt tokens reused": lookupCount ? formatPercent(sumField(points, "reused_token_count") / lookupCount) : "–",
     "desktops connected": formatShare(desktops, (node) => !isDown(node)),
     "can be lost without a replay":
       assessed.length ? formatShare(assessed, (node) => node.loss_effect === "none") : "–",

@@ -165,6 +165,10 @@ class ApiKeys:
         key = self._keys.get(key_id)
         return key is not None and key.is_revoked
 
+    def get_name(self, key_id: str) -> str:
+        key = self._keys.get(key_id)
+        return key.name if key else key_id
+
     def get_limits(self, key_id: str) -> KeyLimits:
         key = self._keys.get(key_id)
         return (

@@ -18,6 +18,7 @@ from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.loop_share import LoopShares
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.answer_parser import CallClassifier
+from layerpool.gateway.request_log import Attempt, RequestLog
 from layerpool.gateway.requests.errors import RequestNotFoundError, convert_failure
 from layerpool.gateway.requests.output import Output
 from layerpool.gateway.requests.records import RequestRecord
@@ -57,6 +58,7 @@ class GenerationContext:
     metrics: Metrics
     loop_shares: LoopShares
     schedule_report: Callable[[Generation, Urgency], None]
+    request_log: RequestLog | None = None
     serials: Iterator[int] = field(default_factory=lambda: itertools.count(1))
 
 
@@ -81,6 +83,7 @@ class Generation:
         self.progress_s = self.reported_s = get_time_s()
         self._context = context
         self._is_background = record.is_background
+        self._is_batch = record.request.is_batch
         self._record_value_count = record.value_count
         self._values_per_token = record.request.values_per_token
         self._confirmed_serial = 0
@@ -92,6 +95,7 @@ class Generation:
         self._cached_token_count: int | None = None  # if this gateway got the first token
         self._pipeline_id: int | None = None
         self._stream: TokenStream | None = None
+        self._attempt: Attempt | None = None  # while its computation has no line in the log
         self._is_id_sent = True  # a client that names the request has its id
         self._is_new = False  # no leader can have a token of it
         self._restore_task: asyncio.Task[None] | None = None
@@ -170,6 +174,8 @@ class Generation:
         """The ledger takes the admission as a report with the status `running`."""
         self.status, self.serial, self._is_new = "running", serial, True
         self._is_id_sent = False
+        if not self._is_background:
+            self._attempt = Attempt(self._created_s, 0)
 
     def confirm_id(self) -> None:
         """Call this once the status line and the header with the id are written."""
@@ -217,6 +223,7 @@ class Generation:
         if status != "running":
             self._granted_count = 0
             self._close_stream()
+            self._end_attempt(status)
         self._context.schedule_report(self, Urgency.IMMEDIATE)
 
     def supervise_stream(self) -> None:
@@ -319,6 +326,7 @@ class Generation:
             if state.phase in FINAL_PHASES and self.status != "abandoned":
                 self.status, self._granted_count, self.error = "closed", 0, None
                 self._close_stream()
+                self._end_attempt(state.phase.value)
         self._synchronize_stream()
         self._wake_readers()
 
@@ -358,6 +366,8 @@ class Generation:
             self._granted_count = update.granted_count
             is_pending = update.state is not None and update.state.is_id_pending
             self.status = "running" if update.granted_count or is_pending else "closed"
+            if self.status == "closed" and update.state and update.state.phase not in FINAL_PHASES:
+                self._end_attempt("interrupted")
 
     def lacks_stored_tokens(self) -> bool:
         """Add the stored tail if possible. An open stream delivers all tokens itself."""
@@ -406,6 +416,7 @@ class Generation:
         request, token_ids = self.record.request, list(self.output.token_ids)
         if token_ids:
             request = replace(request, is_resumed=True)
+        self._attempt = self._attempt or Attempt(get_time_s(), len(token_ids))
         self._stream = self._context.backend.open_stream(
             request,
             token_ids,
@@ -459,13 +470,25 @@ class Generation:
         metrics, now_s = self._context.metrics, get_time_s()
         if start == 0:
             self._cached_token_count = stream.cached_token_count
+        if self._attempt:
+            self._attempt.record_tokens(now_s, len(self.output.token_ids) - start)
         start = max(start, stream.repeated_token_count)
         if (token_count := len(self.output.token_ids) - start) > 0:
-            metrics.record_tokens(token_count, now_s - self._token_s, is_first=start == 0)
+            metrics.record_tokens(token_count, now_s - self._token_s, start == 0, self._is_batch)
         if start == 0:
             prompt_token_count = len(self.record.request.prompt_token_ids)
             metrics.record_prefix_lookup(prompt_token_count, stream.cached_token_count)
         self._token_s = now_s
+
+    def _end_attempt(self, outcome: str) -> None:
+        """A request that the ledger has not admitted is logged as a refusal instead."""
+        attempt, self._attempt = self._attempt, None
+        if attempt and self.state and (request_log := self._context.request_log):
+            if (error := self._failure or self.error) and outcome != "completed":
+                outcome = error.code
+            request_log.log_attempt(
+                self.record.request, attempt, outcome, self.cached_token_count, self._pipeline_id
+            )
 
     def _wake_readers(self) -> None:
         for waiter in self._waiters:

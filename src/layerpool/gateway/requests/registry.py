@@ -20,6 +20,7 @@ from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.model_check import MODEL_SWITCH_MESSAGE
+from layerpool.gateway.request_log import RequestLog
 from layerpool.gateway.requests.errors import (
     OutdatedRequestError,
     RequestNotFoundError,
@@ -79,6 +80,7 @@ class GenerationRegistry:
         metrics: Metrics,
         settings: PoolSettings,
         unstored_grants: UnstoredGrants | None = None,
+        request_log: RequestLog | None = None,
     ) -> None:
         self._unstored_grants = unstored_grants
         self._retention = Retention.from_settings(settings)
@@ -89,7 +91,13 @@ class GenerationRegistry:
         self._stall_timeout_s = settings.stall_timeout_s
         self._reports = ReportSender(backend.ledger, backend)
         self.context = GenerationContext(
-            backend, store, model, metrics, api_keys.loop_shares, self._reports.schedule_report
+            backend,
+            store,
+            model,
+            metrics,
+            api_keys.loop_shares,
+            self._reports.schedule_report,
+            request_log,
         )
         self._tasks = TaskSet()
         # By request id: the last update of each background request whose record is being read.

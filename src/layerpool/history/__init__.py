@@ -1,0 +1,1 @@
+"""Seven days of the pool's traffic and events, in a file on every coordinator."""
