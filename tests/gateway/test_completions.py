@@ -234,7 +234,7 @@ async def test_failure_follows_the_existing_tokens(gateway, post):
 async def test_tokenizer_does_not_block_other_requests(gateway, post):
     is_started, is_released = threading.Event(), threading.Event()
 
-    def encode_slowly(text):
+    def encode_slowly(text, add_special_tokens):
         is_started.set()
         assert is_released.wait(10)
         return [1]
