@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from layerpool.errors import PoolUnavailableError
 from layerpool.migrations.runner import migrate_store
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from layerpool.security.key_digests import get_key_id
@@ -103,6 +104,18 @@ async def test_cancellation_stops_a_response_from_before_an_upgrade(
     fields["stall_timeout_s"] = 3600 if version == 4 else 1
     gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, **fields)
     gateway.backend.token_limit = 0
+    body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
+    assert body["status"] == "cancelled"
+    assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)
+
+
+async def test_cancellation_in_a_pool_that_refuses_requests_does_not_wait_for_a_stall(
+    upgrade_gateway, session, monkeypatch
+):
+    monkeypatch.setattr("layerpool.gateway.requests.registry.RESTORE_TIMEOUT_S", 0.1)
+    fields = {"format_version": 3, "api": "response", "values": create_checkpoint(9)}
+    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, None, 3600, **fields)
+    gateway.backend.token_limit, gateway.backend.refusal = 0, PoolUnavailableError("no worker")
     body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
     assert body["status"] == "cancelled"
     assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)

@@ -61,6 +61,7 @@ SUPERVISION_BATCH_SIZE = 256  # generations between yields to the event loop
 MIN_FREEZE_S = 2.0  # a reconnecting client leaves a stream that is silent for slightly longer
 OPTIONAL_READ_TIMEOUT_S = 1.0  # for a request that can resume from memory
 FINAL_REPORT_TIMEOUT_S = 2.0
+RESTORE_TIMEOUT_S = 20.0  # longer than a failover, or the restart of a worker
 MAX_KEY_LOOKUP_COUNT = 32  # requests of one key that are read from the store at once
 MAX_READER_COUNT = 32  # of one request
 
@@ -141,7 +142,7 @@ class GenerationRegistry:
     async def restore_sent_tokens(self, request_id: str, key: ApiKey) -> None:
         """Wait until a background response has stored the tokens that an earlier release has sent.
 
-        It gives up after the stall timeout, so that a cancellation works without workers.
+        It gives up at a stall, or once the pool has refused requests for `RESTORE_TIMEOUT_S`.
         """
         self._check_id(request_id, ("response",))
         state = await self._call_ledger(Access("read", request_id, key.id))
@@ -151,10 +152,15 @@ class GenerationRegistry:
             return
         generation = await self.find_generation(request_id, key, ("response",))
         with self.attach_reader(generation, is_watcher=True):
+            admitting_s = get_time_s()
             while generation.visible_token_count < sent_count:
-                if generation.has_ended or generation.error:
+                if self._backend.is_admitting():
+                    admitting_s = get_time_s()
+                is_unavailable = get_time_s() - admitting_s > RESTORE_TIMEOUT_S
+                if generation.has_ended or generation.error or is_unavailable:
                     return
-                await generation.wait_for_change()
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(generation.wait_for_change(), SUPERVISION_INTERVAL_S)
 
     async def release_stream(self, request_id: str, key: ApiKey) -> None:
         """End the reservations of a completion's choices."""
