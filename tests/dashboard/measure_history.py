@@ -138,7 +138,6 @@ async def test_history_time(page, start_gateway, admin_key, tmp_path):  # noqa: 
         )
         elapsed_s, task_s = time.monotonic() - start_s, await read_task_time_s() - start_task_s
         size_bytes = len(await (await pending.value).body())
-        print(
-            f"{label}: shown after {elapsed_s:.2f} s, {size_bytes // 1000} kB, {1000 * task_s:.0f} ms of the page's CPU time"
-        )
+        print(f"{label}: {size_bytes // 1000} kB, shown after {elapsed_s:.2f} s", end="; ")
+        print(f"{1000 * task_s:.0f} ms of the page's CPU time")
     await page.screenshot(path=tmp_path / "week.png", full_page=True)

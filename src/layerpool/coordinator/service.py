@@ -56,7 +56,7 @@ from layerpool.errors import (
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.router import UNREACHABLE_LEADER_TIMEOUT_S, RoutedStream, Router
 from layerpool.history.database import HistoryDatabase
-from layerpool.history.recorder import Fact, Observation
+from layerpool.history.recorder import Observation
 from layerpool.history.replication import HistoryReplicator
 from layerpool.leader.pipeline import WorkerMessage
 from layerpool.ledger.layout import DAY_S
