@@ -37,6 +37,10 @@ class PoolSettings:
     standby_mode: StandbyMode = "warm"
     cutover_mode: CutoverMode = "reroute"
     prefix_reuse: bool = True
+    speculation: bool = True
+    # A model directory. Gains: one stream is up to twice as fast. Off because no draft model suits
+    # every model. Turn it on if the model's family has a small one. See journal/speculation.md.
+    draft_model: str | None = None
     min_worker_count: int = 1  # the first plan waits for this many workers
     failure_timeout_s: float = 0.7  # heartbeat silence after which a worker counts as failed
     stall_timeout_s: float = 600.0  # time without a token after which a stream gets an error

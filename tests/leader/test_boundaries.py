@@ -59,7 +59,7 @@ def test_only_the_scheduler_assigns_its_fields_under_faults(monkeypatch):
                 if cls.__module__ == module_name and cls.__setattr__ is object.__setattr__:
                     monkeypatch.setattr(cls, "__setattr__", record_assignment)
     run_pool(create_pool(0))
-    assert {name.rpartition(".")[0] for name in writer_names} == {"layerpool.scheduler"}
+    assert {".".join(name.split(".")[:2]) for name in writer_names} == {"layerpool.scheduler"}
 
 
 @pytest.mark.parametrize("value", [Capacity(), CacheDemand()])

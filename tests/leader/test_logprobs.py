@@ -13,7 +13,10 @@ from layerpool.models.interface import (
     SamplingParameters,
     TokenLogprobs,
 )
-from layerpool.protocol.messages import TokenRun
+from layerpool.protocol.messages import Row, TokenRun
+from layerpool.protocol.routes import Route
+from layerpool.scheduler.budget import Budget
+from layerpool.scheduler.microbatches import IssuedMicrobatch
 from tests.scheduler.pipeline import Pipeline, create_request
 
 SAMPLING = SamplingParameters(0, row_options=RowOptions(top_logprob_count=0))
@@ -168,15 +171,31 @@ def test_remaining_readers_get_all_tokens_after_another_one_leaves():
         assert leader.readers == [list(range(TOKEN_COUNT))] * 2, seed
 
 
+def create_result(rows, request_ids, token_ids, **fields):
+    sequences = [mock.Mock(request_id=request_id) for request_id in request_ids]
+    return IssuedMicrobatch(
+        0, Route.DECODE, 0.0, Budget(), rows, sequences, sampled_token_ids=token_ids, **fields
+    )
+
+
+def test_samples_after_a_wrong_draft_token_leave_no_logprobs():
+    table = LogprobTable()
+    for request_id in "ab":
+        table.add_request(request_id, f"{request_id}/backfill")
+    rows = [Row(1, 0, 4, 1, SAMPLING, 0, draft_count=3), Row(2, 0, 1, 1, SAMPLING, 0)]
+    entries = [TokenLogprobs(-index, [], []) for index in range(5)]
+    table.record_logprobs(create_result(rows, "ab", [7] * 5, drafts={1: [7, 8, 7]}), entries)
+    assert table.find_missing_index("a", 0, 4) == 2
+    assert table.add_logprobs(TokenRun("a", 0, [7, 7])).logprobs == entries[:2]
+    assert table.add_logprobs(TokenRun("b", 0, [7])).logprobs == entries[4:]
+
+
 def test_repeated_result_leaves_the_history_aligned_and_a_gap_gives_no_logprobs():
     table = LogprobTable()
     table.add_request("a", "a/backfill")
     for index in (3, 3, 4):  # a revocation repeats a token
-        samplings = [None, SamplingParameters(0), SAMPLING]
-        batch = mock.Mock(
-            rows=[mock.Mock(sampling=item, token_index=index) for item in samplings],
-            sequences=[mock.Mock(request_id=request_id) for request_id in "cba"],
-        )
+        rows = [Row(1, 0, 1, 1, item, index) for item in (None, SamplingParameters(0), SAMPLING)]
+        batch = create_result(rows, "cba", [7, 7])
         table.record_logprobs(batch, [TokenLogprobs(-index, [], [])])
     expected = [TokenLogprobs(-index, [], []) for index in (3, 4)]
     assert table.add_logprobs(TokenRun("a", 3, [7, 7])).logprobs == expected

@@ -218,3 +218,26 @@ def test_blocked_model_avoids_escapes_except_in_free_text(tmp_path, prefix, rank
     logits[0, [token_ids[character.encode()] for character in ranking]] = [3, 2, 1]
     parameters = sampler.create_parameters([token_ids[character.encode()] for character in prefix])
     assert sample_tokens(logits, [parameters], [0]) == [token_ids[expected.encode()]]
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"response_format": FORMAT},
+        {"response_format": FORMAT, "frequency_penalty": 0.5, "repetition_penalty": 1.2},
+        {"presence_penalty": 1.0, "repetition_penalty": 1.2},
+    ],
+)
+def test_draft_gets_the_parameters_of_its_tokens_and_changes_no_later_ones(tmp_path, fields):
+    model, generator = create_model(tmp_path), np.random.default_rng(0)
+    size, parameters = model.manifest.vocabulary_size, SamplingParameters(1)
+    sampler, output, expected = create_sampler(model, fields, parameters), [], []
+    while len(output) < 60 and END_TOKEN_ID not in output:
+        expected.append(sampler.create_parameters(output))
+        logits = generator.normal(size=(1, size)).astype(np.float32)
+        output += sample_tokens(logits, expected[-1:], [len(output)])
+    sampler = create_sampler(model, fields, parameters)
+    for index in range(len(output) - 4):
+        assert sampler.create_parameters(output[:index]) == expected[index]
+        draft = [*output[index : index + 3], *generator.integers(size, size=2).tolist()]
+        assert sampler.create_draft_parameters(draft)[:3] == expected[index + 1 : index + 4]

@@ -114,6 +114,7 @@ def create_pool(options, state_directory):
             *("--stall-timeout-s", str(options.stall_timeout_s)),
             *("--max-waiting-requests", str(options.max_waiting_requests)),
             *("--request-retention-s", str(options.retention_s)),
+            *(("--draft-model", str(options.model)) if options.drafts else ()),
         ),
         options=PoolOptions(
             pipeline_count=options.pipelines,
@@ -246,6 +247,9 @@ def parse_arguments(arguments):
             type=float,
             default=0,
             help="how long each round of faults first waits for a plan with both routes",
+        )
+        command.add_argument(
+            "--drafts", action="store_true", help="add drafts that are right part of the time"
         )
         command.add_argument("--standby-mode")
         command.add_argument("--cutover-mode")

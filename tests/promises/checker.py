@@ -383,6 +383,7 @@ def summarize_history(history):
         "two_route_fault_count": sum(fault.has_prompt_route for fault in history.faults),
         "prompt_move_faults": count_prompt_move_faults(history),
         "preemption_count": history.preemption_count,
+        "max_accepted_draft_count": history.max_accepted_draft_count,
         "migration_count": count_migrations(history),
         "planned_migration_count": len(history.planned_epochs),
         "text_request_count": len(text_requests),

@@ -199,6 +199,7 @@ class History(msgspec.Struct):
     observations: list[Observation] = []
     planned_epochs: set[tuple[int, int]] = set()  # pipeline and epoch of moves without revocation
     preemption_count: int = 0
+    max_accepted_draft_count: int = 0  # under one leader
     faults: list[Fault] = []
     windows: list[Window] = []
     violations: list[Violation] = []  # those that only the running pool shows

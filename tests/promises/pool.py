@@ -54,6 +54,8 @@ class FaultyPool(LocalPool):
         if host in self._workers and self.is_synthetic:
             add_site_directory(environment, "wrong_values")
             environment["PROMISES_WRONG_VALUES_FLAG"] = str(self.get_wrong_values_flag(host))
+        elif "--draft-model" in self.spec.coordinator_arguments and self.is_synthetic:
+            add_site_directory(environment, "forced_drafts")
         return environment
 
     def snapshot_disk(self, host):

@@ -319,6 +319,9 @@ class Recorder:
         key, counts = (pipeline["pipeline_id"], pipeline["leader"]), self._preemption_counts
         counts[key] = max(counts.get(key, 0), pipeline["preemption_count"])
         self._history.preemption_count = sum(counts.values())
+        self._history.max_accepted_draft_count = max(
+            self._history.max_accepted_draft_count, pipeline.get("accepted_token_count", 0)
+        )
 
 
 def create_token_request(generator, prompt_length, max_tokens):

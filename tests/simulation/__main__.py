@@ -12,6 +12,7 @@ from collections import Counter
 import pytest
 
 from layerpool.simulation.clock import InvariantError
+from tests.simulation.drafts import add_drafts
 from tests.simulation.ledger_pool import LedgerPool
 from tests.simulation.pool import SimulatedPool
 from tests.simulation.standby_sources import randomize_standby_sources
@@ -26,21 +27,23 @@ def create_pool(seed, has_limits=False):
     return SimulatedPool(seed, is_scattered=seed % 4 == 1)
 
 
-def run_pool(pool):
+def run_pool(pool, has_drafts=False):
     """Odd seeds override the planner's routes, which in pools this small are seldom two."""
     with pytest.MonkeyPatch.context() as monkeypatch:
         if pool.seed % 2 and not isinstance(pool, LedgerPool):
             randomize_routes(monkeypatch, pool)
         if pool.seed >= FIRST_STANDBY_SOURCE_SEED and pool.seed % 3:
             randomize_standby_sources(monkeypatch, pool)
+        if has_drafts:
+            add_drafts(monkeypatch, pool)
         pool.run()
 
 
-def run_seed(seed, has_limits=False):
+def run_seed(seed, has_limits=False, has_drafts=False):
     """Return the seed, its failure or None, and its counters."""
     pool, failure = create_pool(seed, has_limits), None
     try:
-        run_pool(pool)
+        run_pool(pool, has_drafts)
     except InvariantError as error:
         failure = str(error)
     except Exception as error:
@@ -50,10 +53,10 @@ def run_seed(seed, has_limits=False):
     return seed, failure, pool.counts
 
 
-def print_events(seed, has_limits):
+def print_events(seed, has_limits, has_drafts):
     pool = create_pool(seed, has_limits)
     try:
-        run_pool(pool)
+        run_pool(pool, has_drafts)
     finally:
         print("\n".join(pool.events), flush=True)
 
@@ -69,15 +72,18 @@ def main():
         action="store_true",
         help="add keys with limits, background responses, and faults of the request ledger",
     )
+    parser.add_argument(
+        "--drafts", action="store_true", help="add drafts that are right part of the time"
+    )
     arguments = parser.parse_args()
     if arguments.replay is not None:
-        print_events(arguments.replay, arguments.limits)
+        print_events(arguments.replay, arguments.limits, arguments.drafts)
         return 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
     totals, failure_count, start_s = Counter(), 0, time.monotonic()
     gc.freeze()
     with multiprocessing.get_context("fork").Pool(arguments.jobs) as processes:
-        run = functools.partial(run_seed, has_limits=arguments.limits)
+        run = functools.partial(run_seed, has_limits=arguments.limits, has_drafts=arguments.drafts)
         for seed, failure, counts in processes.imap_unordered(run, seeds):
             totals.update(counts)
             if failure:

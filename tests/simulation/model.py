@@ -8,7 +8,7 @@ from zlib import crc32
 import numpy as np
 from blake3 import blake3
 
-from layerpool.models.interface import BLOCK_TOKEN_COUNT, LayerFile, ModelManifest
+from layerpool.models.interface import BLOCK_TOKEN_COUNT, LayerFile, ModelManifest, RowOptions
 
 LAYER_BYTES = 24_000  # more than one transfer chunk
 ENTRY_BYTES = 64
@@ -29,8 +29,10 @@ def compute_token(activation, state):
     return entry, state, mix_values(activation, state)
 
 
-def sample_token(activation, seed, token_index):
-    return mix_values(mix_values(activation, seed), token_index) % VOCABULARY_SIZE
+def sample_token(activation, seed, token_index, penalized_ids=b""):
+    """`penalized_ids` is `RowOptions.biased_token_ids`."""
+    value = mix_values(activation, seed ^ crc32(penalized_ids))
+    return mix_values(value, token_index) % VOCABULARY_SIZE
 
 
 @functools.cache
@@ -38,7 +40,7 @@ def create_weights(layer):
     return random.Random(layer).randbytes(LAYER_BYTES)
 
 
-def generate_reference(layer_count, prompt, seed, token_count):
+def generate_reference(layer_count, prompt, seed, token_count, has_penalty=False):
     states = [crc32(create_weights(layer)) for layer in range(layer_count)]
     token_ids = list(prompt)
     for position in range(len(prompt) + token_count - 1):
@@ -46,7 +48,9 @@ def generate_reference(layer_count, prompt, seed, token_count):
         for layer in range(layer_count):
             _, states[layer], activation = compute_token(activation, states[layer])
         if position >= len(prompt) - 1:
-            token_ids.append(sample_token(activation, seed, position + 1 - len(prompt)))
+            output = token_ids[len(prompt) :]
+            penalized_ids = np.array([*dict.fromkeys(output)], "<i4").tobytes() * has_penalty
+            token_ids.append(sample_token(activation, seed, len(output), penalized_ids))
     return token_ids[len(prompt) :]
 
 
@@ -77,7 +81,10 @@ class Layer:
 
     def sample(self, activations, parameters, token_indexes):
         rows = zip(activations.data.cast("B").cast("I"), parameters, token_indexes, strict=True)
-        return [sample_token(value, sampling.seed, index) for value, sampling, index in rows]
+        return [
+            sample_token(value, p.seed, index, (p.row_options or RowOptions()).biased_token_ids)
+            for value, p, index in rows
+        ]
 
 
 class Model:

@@ -138,6 +138,12 @@ def run_coordinator(
     prefix_reuse: Annotated[
         bool | None, typer.Option(help="Share cached prompt prefixes.", show_default="on")
     ] = None,
+    speculation: Annotated[
+        bool | None, typer.Option(help="Verify drafts while the load is light.", show_default="on")
+    ] = None,
+    draft_model: Annotated[
+        str | None, typer.Option(help="A small model with the same tokenizer, given like --model.")
+    ] = None,
     min_worker_count: Annotated[
         int | None, typer.Option(help="The first plan waits for this many workers.")
     ] = None,

@@ -64,6 +64,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     standby_mode: StandbyMode | None = None
     cutover_mode: CutoverMode | None = None
     prefix_reuse: bool | None = None
+    speculation: bool | None = None
+    draft_model: str | None = None
     min_worker_count: Count | None = None
     failure_timeout_s: Seconds | None = None
     stall_timeout_s: Seconds | None = None
@@ -79,6 +81,8 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
             raise ValueError("etcd_key needs etcd_certificate")
         if self.replicated and self.etcd_endpoints:
             raise ValueError("replicated and etcd_endpoints exclude each other")
+        if self.draft_model is not None and self.speculation is False:
+            raise ValueError("draft_model needs speculation")
         if self.port <= self.http_port <= self.port + 3:
             raise ValueError(f"http_port {self.http_port} is within port to port + 3")
 
@@ -103,7 +107,11 @@ def load_coordinator_config(
 ) -> CoordinatorConfig:
     try:
         return load_config(
-            CoordinatorConfig, config_path, options, _PATH_KEYS, path_or_name_keys=["model"]
+            CoordinatorConfig,
+            config_path,
+            options,
+            _PATH_KEYS,
+            path_or_name_keys=["model", "draft_model"],
         )
     except msgspec.ValidationError as error:
         raise ConfigurationError(f"invalid options: {error}".replace("`$.", "`")) from error

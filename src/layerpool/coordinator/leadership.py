@@ -18,6 +18,7 @@ from layerpool.coordinator.control_state import (
     get_plan_key,
     get_planner_key,
 )
+from layerpool.coordinator.drafter.process import DraftProcess
 from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.samplers.pool import SamplerPool
 from layerpool.coordinator.search_budget import SearchAccount, SearchBudget
@@ -27,6 +28,7 @@ from layerpool.errors import LayerpoolError
 from layerpool.leader.pipeline import TICK_INTERVAL_S, PipelineController
 from layerpool.leader.term import Phase
 from layerpool.models.interface import ModelManifest
+from layerpool.protocol.draft_jobs import DraftJob
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     Detach,
@@ -123,6 +125,12 @@ class PipelineLeader:
                 self._save_history(),
             )
         ]
+        if settings.draft_model is not None:
+            self._drafter = DraftProcess(
+                settings.draft_model,
+                lambda result: self.controller.handle_draft_result(get_time_s(), result),
+            )
+            self._tasks.append(tasks.start_task(self._drafter.run_forever()))
 
     def take_new_cutovers(self) -> list[Cutover]:
         """Return the cutovers of this term that no earlier call has returned."""
@@ -213,6 +221,9 @@ class PipelineLeader:
         self._sampler_timer = asyncio.get_running_loop().call_later(
             timeout_s, lambda: self.controller.handle_sampler_timeout(get_time_s())
         )
+
+    def submit_draft_job(self, job: DraftJob) -> None:
+        self._drafter.submit_job(job)
 
     def is_lease_valid(self) -> bool:
         return self._lease.is_valid(self.lease_id)

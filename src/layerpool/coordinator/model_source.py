@@ -33,6 +33,7 @@ def open_or_import_model(
     max_context_tokens: int | None = None,
     applies_config: bool = False,
     allows_original_tokenizer: bool = False,
+    option_name: str = "--model",
 ) -> ModelDirectory:
     """Open a model directory, or the import of a checkpoint under `data_directory`.
 
@@ -40,7 +41,7 @@ def open_or_import_model(
     With `allows_original_tokenizer`, a new import omits those settings if they are invalid. Pass it
     only if an existing pool's policy then checks the tokenizer.
     """
-    with report_file_errors(f"cannot open --model {source}"):
+    with report_file_errors(f"cannot open {option_name} {source}"):
         model = open_model(
             _find_model_directory(source, data_directory, applies_config, allows_original_tokenizer)
         )

@@ -18,6 +18,7 @@ import msgspec
 from layerpool.coordinator.access import format_current_token
 from layerpool.coordinator.address_change import wait_for_address_change
 from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.drafter.source import open_draft_model
 from layerpool.coordinator.https import HttpsPort, get_api_url, load_office_context
 from layerpool.coordinator.model_change import (
     has_pool_model,
@@ -84,6 +85,9 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
             config.max_context_tokens,
             allows_original_tokenizer=has_state or config.join is not None,
         )
+        if config.draft_model is not None:
+            draft_path = open_draft_model(config.draft_model, data_directory, model).path
+            config = msgspec.structs.replace(config, draft_model=str(draft_path))
 
         async def serve_until_signal() -> None:
             task = asyncio.create_task(serve_pool(config, model, office_context, report_ready))

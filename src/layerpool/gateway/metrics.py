@@ -217,6 +217,8 @@ class _StatusCollector(Collector):
             ("pipeline_epoch", "Current epoch.", "epoch"),
             ("pipeline_pending_layers", "Standbys that are not warm.", "pending_layer_count"),
             ("preemptions_total", "Requests that lost their cache.", "preemption_count"),
+            ("draft_tokens_total", "Draft tokens that were verified.", "drafted_token_count"),
+            ("accepted_draft_tokens_total", "Those that were right.", "accepted_token_count"),
         ):
             values = {label: getattr(pipeline, field) for label, pipeline in pipelines.items()}
             yield self._create_family(name, description, "pipeline", values)

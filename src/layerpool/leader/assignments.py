@@ -69,5 +69,6 @@ class AssignmentSender:
             uplink_bytes_per_s=uplink_rate,
             remote_copy_bytes_per_s=remote_rate,
             standby_sources=standby_sources,
+            accepted_drafts=tuple(term.scheduler.list_accepted_drafts()),
         )
         term.port.send_to_worker(member.name, assignment)

@@ -7,18 +7,27 @@ from layerpool.leader.parameters import ParameterTable
 from layerpool.leader.requests import RequestTable
 from layerpool.leader.term import Phase, Term
 from layerpool.protocol import epochs
+from layerpool.protocol.draft_jobs import DraftResult
 from layerpool.protocol.messages import Microbatch, MicrobatchResult, PrefixQuery
 from layerpool.scheduler.microbatches import IssuedMicrobatch
+from layerpool.scheduler.speculation.model_drafts import ModelDrafter
 
 
 class MicrobatchDispatcher:
     def __init__(
-        self, term: Term, requests: RequestTable, logprobs: LogprobTable, parameters: ParameterTable
+        self,
+        term: Term,
+        requests: RequestTable,
+        logprobs: LogprobTable,
+        parameters: ParameterTable,
+        has_draft_model: bool,
     ) -> None:
         self._term = term
         self._requests = requests
         self._logprobs = logprobs
         self._parameters = parameters
+        scheduler = term.scheduler
+        self._drafter = ModelDrafter(scheduler.speculator, scheduler.admitted, has_draft_model)
 
     def record_result(self, now_s: float, result: MicrobatchResult) -> None:
         """The stamp of `result` must have been validated."""
@@ -31,21 +40,38 @@ class MicrobatchDispatcher:
         if result.logprobs and (batch := scheduler.in_flight.get(result.microbatch_id)):
             self._logprobs.record_logprobs(batch, result.logprobs)
 
+    def record_drafts(self, now_s: float, result: DraftResult) -> None:
+        """The rows that waited go first, since further commits may start another wait."""
+        self._drafter.record_result(now_s, result)
+        if self._is_active():
+            self._issue_microbatches(now_s)
+        self.advance_microbatches(now_s)
+
     def advance_microbatches(self, now_s: float) -> None:
         """Commit what has returned, and keep the pipeline full. Both need a valid lease."""
         term = self._term
-        if term.phase in (Phase.STARTING, Phase.FENCING) or not term.port.is_lease_valid():
+        if not self._is_active() or self._drafter.is_awaited(now_s):
             return
         if term.phase is Phase.RUNNING:
             term.scheduler.complete_handovers(now_s, term.epochs.stages)
         runs = self._requests.commit_results(now_s)
-        self._submit_sampler_commands(now_s)
-        if term.phase is Phase.RUNNING and not self._parameters.awaited_ids:
-            self._send_prefix_queries(now_s)
-            while batch := term.scheduler.create_microbatch(now_s):
-                self._send_microbatch(batch)
+        if job := self._drafter.create_job(now_s):
+            term.port.submit_draft_job(job)
+        if not self._drafter.is_awaited(now_s):
+            self._issue_microbatches(now_s)
         if runs:
             self._requests.publish_runs(runs)
+
+    def _is_active(self) -> bool:
+        term = self._term
+        return term.phase not in (Phase.STARTING, Phase.FENCING) and term.port.is_lease_valid()
+
+    def _issue_microbatches(self, now_s: float) -> None:
+        self._submit_sampler_commands(now_s)
+        if self._term.phase is Phase.RUNNING and not self._parameters.awaited_ids:
+            self._send_prefix_queries(now_s)
+            while batch := self._term.scheduler.create_microbatch(now_s):
+                self._send_microbatch(batch)
 
     def _submit_sampler_commands(self, now_s: float) -> None:
         parameters, port = self._parameters, self._term.port

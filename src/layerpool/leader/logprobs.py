@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
+from itertools import islice
 
 import msgspec
 
@@ -36,15 +37,12 @@ class LogprobTable:
     def record_logprobs(self, batch: IssuedMicrobatch, logprobs: Sequence[TokenLogprobs]) -> None:
         if batch.sampled_token_ids is None:
             return  # the scheduler has refused the result
-        requesting_rows = [
-            (row, sequence)
-            for row, sequence in zip(batch.rows, batch.sequences, strict=True)
-            if _requests_logprobs(row)
-        ]
-        for (row, sequence), entry in zip(requesting_rows, logprobs, strict=False):
-            history = self._histories.get(sequence.request_id)
-            if history is not None:
-                history[row.token_index] = msgspec.msgpack.encode(entry)
+        entries = iter(logprobs)
+        for row, sequence, token_ids in batch.iterate_results():
+            row_entries = list(islice(entries, row.sample_count * _requests_logprobs(row)))
+            if (history := self._histories.get(sequence.request_id)) is not None:
+                for index, entry in enumerate(row_entries[: len(token_ids)], row.token_index):
+                    history[index] = msgspec.msgpack.encode(entry)
 
     def add_logprobs(self, run: TokenRun) -> TokenRun:
         """A gateway ignores a run that lacks the log probabilities which it needs."""

@@ -31,6 +31,7 @@ class _Job:
     sequence: Sequence
     token_index: int
     submitted_s: float
+    draft_token_ids: list[int]
     is_answered: bool = False
     is_late: bool = False
 
@@ -58,9 +59,11 @@ class ParameterTable:
                 previous = None
             if previous and previous.token_index == token_index:
                 continue
-            self._jobs[request_id] = _Job(sequence, token_index, now_s)
-            if previous and previous.is_answered and previous.token_index == token_index - 1:
-                commands.append(SamplerJob(sampler_id, token_index, output[-1:]))
+            draft_ids = self._scheduler.speculator.get_draft_tokens(sequence)
+            self._jobs[request_id] = _Job(sequence, token_index, now_s, draft_ids)
+            if previous and previous.is_answered:
+                new_ids = output[previous.token_index :]
+                commands.append(SamplerJob(sampler_id, token_index, new_ids, None, draft_ids))
                 if not previous.is_late:
                     self.awaited_ids.add(request_id)
             else:
@@ -85,6 +88,9 @@ class ParameterTable:
             else:
                 token_index = None if result.is_constant else result.token_index
                 self._scheduler.set_sampling(job.sequence, result.parameters, token_index)
+                self._scheduler.speculator.set_draft_sampling(
+                    job.sequence, job.token_index, job.draft_token_ids, result.draft_parameters
+                )
             self._scheduler.requeue_sequence(now_s, job.sequence)
         return failures
 

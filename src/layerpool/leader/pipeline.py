@@ -27,6 +27,7 @@ from layerpool.leader.views import ViewTable
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.replanning import StepRunner
 from layerpool.protocol import epochs
+from layerpool.protocol.draft_jobs import DraftResult
 from layerpool.protocol.epochs import Stamp, Verdict
 from layerpool.protocol.messages import (
     FenceReport,
@@ -104,7 +105,11 @@ class PipelineController:
             port.publish_tokens,
             port.publish_failure,
         )
-        self._dispatcher = MicrobatchDispatcher(term, self._requests, logprobs, self.parameters)
+        if settings.speculation:
+            self.scheduler.speculator.enable_drafts(self._requests.get_draft_limit)
+        self._dispatcher = MicrobatchDispatcher(
+            term, self._requests, logprobs, self.parameters, settings.draft_model is not None
+        )
         self._sequence_state = SequenceStateSender(term)
         self._takeover = Takeover(term, self._sequence_state, start_deadline_s)
         self._assignments = AssignmentSender(term, self._sequence_state.create_fence)
@@ -226,6 +231,8 @@ class PipelineController:
             ),
             generated_token_count=self.scheduler.generated_token_count,
             preemption_count=self.scheduler.preemption_count,
+            drafted_token_count=self.scheduler.speculator.drafted_token_count,
+            accepted_token_count=self.scheduler.speculator.accepted_token_count,
             cutovers=list(self.epochs.cutovers),
             prompt_stages=list(self.epochs.prompt_stages),
             relay_nodes=list(filter(planner.is_only_relay, names)),
@@ -280,6 +287,9 @@ class PipelineController:
         if self.parameters.awaited_ids:
             self.parameters.awaited_ids.clear()
             self._dispatcher.advance_microbatches(now_s)
+
+    def handle_draft_result(self, now_s: float, result: DraftResult) -> None:
+        self._dispatcher.record_drafts(now_s, result)
 
     # Messages from workers.
 

@@ -195,6 +195,10 @@ class RequestTable:
             runs = list(map(self._logprobs.add_logprobs, runs))
         self._publish_tokens(runs)
 
+    def get_draft_limit(self, request_id: str) -> int:
+        """A backfill, and a request without a gateway, get one token at a time."""
+        return self._granted_counts.get(request_id, 0)
+
     def _get_granted_count(self, request_id: str) -> float:
         return self._granted_counts.get(request_id, math.inf)
 

@@ -12,6 +12,7 @@ from layerpool.leader.members import MemberTable
 from layerpool.leader.placement import PlannerAdapter
 from layerpool.leader.reconciler import Reconciler
 from layerpool.leader.views import ViewTable
+from layerpool.protocol.draft_jobs import DraftJob
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import Message, RequestFailure, Revocation, TokenRun
 from layerpool.protocol.plans import Plan
@@ -48,6 +49,9 @@ class PipelinePort(Protocol):
 
     def set_sampler_timeout(self, timeout_s: float) -> None:
         """Call `handle_sampler_timeout` after `timeout_s`, instead of at any earlier timeout."""
+
+    def submit_draft_job(self, job: DraftJob) -> None:
+        """Call `handle_draft_result` when it has finished or failed. Needs a `draft_model`."""
 
     def is_lease_valid(self) -> bool: ...
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Collection, Sequence
 from functools import lru_cache, partial
 from types import SimpleNamespace
@@ -54,6 +55,11 @@ class GrammarMatcher:
         self._may_end_in_number = any(item.tool_name is None for item in validators.values())
         self._vocabulary_size = vocabulary_size
         self._final_token_ids = final_token_ids
+
+    def create_copy(self) -> GrammarMatcher:
+        matcher = copy.copy(self)
+        matcher._state = self._state.create_copy()
+        return matcher
 
     def consume_tokens(self, token_ids: list[int]) -> None:
         self._state.consume_tokens(token_ids)

@@ -6,6 +6,7 @@ errors of both limits are permanent. So this class rebuilds the matcher from its
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -25,6 +26,12 @@ class ReplayingMatcher:
         self._source = source
         self.token_ids: list[int] = []
         self._mask_count = 0  # of consecutive indexes from 0
+
+    def create_copy(self) -> ReplayingMatcher:
+        """The copy shares the lexer's cache, whose limits a rebuild of either one lifts."""
+        state = copy.copy(self)
+        state.matcher, state.token_ids = self.matcher.deep_copy(), self.token_ids[:]
+        return state
 
     def consume_tokens(self, token_ids: list[int]) -> None:
         if not self.matcher.is_error():

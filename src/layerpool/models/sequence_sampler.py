@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import copy
 import zlib
 from collections import Counter
 from collections.abc import Sequence
@@ -9,7 +11,14 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from layerpool.models.interface import Model, RowOptions, SamplingOptions, SamplingParameters
+from layerpool.models.grammar import GrammarError
+from layerpool.models.interface import (
+    ByteArray,
+    Model,
+    RowOptions,
+    SamplingOptions,
+    SamplingParameters,
+)
 
 MASK_COMPRESSION_LEVEL = 1
 
@@ -37,6 +46,7 @@ class SequenceSampler:
             self._is_repeated = np.zeros(vocabulary_size, bool)
             self._is_repeated[prompt_token_ids] = True
         self._matcher = None
+        self._mask: ByteArray | None = None  # the last one of `_matcher`
         if options.grammar is not None:
             compiler = model.tokenizer.load_grammar_compiler(vocabulary_size)
             self._matcher = compiler.create_matcher(options.grammar, final_token_ids)
@@ -46,11 +56,36 @@ class SequenceSampler:
 
         `output_token_ids` must start with those of the previous call.
         """
-        options = self._options
         self._consume_tokens(output_token_ids[self.consumed_count :])
+        return self._compute_parameters()
+
+    def create_draft_parameters(self, draft_token_ids: list[int]) -> list[SamplingParameters]:
+        """Return the parameters after each token of a draft that continues the last output.
+
+        They end before the first token after which a grammar fails. The state does not change.
+        """
+        if not draft_token_ids:
+            return []
+        sampler, results = copy.copy(self), []
+        sampler._output_counts = self._output_counts.copy()
+        sampler._is_repeated = copy.copy(self._is_repeated)
+        sampler._matcher = self._matcher and self._matcher.create_copy()
+        with contextlib.suppress(GrammarError):
+            for token_id in draft_token_ids:
+                if (
+                    sampler._mask is not None
+                    and not sampler._mask[token_id // 8] >> token_id % 8 & 1
+                ):
+                    break
+                sampler._consume_tokens([token_id])
+                results.append(sampler._compute_parameters())
+        return results
+
+    def _compute_parameters(self) -> SamplingParameters:
+        options = self._options
         allowed_mask = fallback_mask = b""
         if self._matcher is not None:
-            mask = self._matcher.compute_mask()
+            mask = self._mask = self._matcher.compute_mask()
             allowed_mask = zlib.compress(mask.data, MASK_COMPRESSION_LEVEL)
             if (fallback := self._matcher.compute_fallback_mask(mask)) is not None:
                 fallback_mask = zlib.compress(fallback.data, MASK_COMPRESSION_LEVEL)

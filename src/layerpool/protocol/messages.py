@@ -176,6 +176,14 @@ class Fence(Record, frozen=True):
     predecessors: tuple[Fence, ...] = ()
 
 
+class AcceptedDraft(Record, frozen=True):
+    """The first `token_count` tokens of the draft at `start` of a sequence's extent are right."""
+
+    sequence_id: int
+    start: int
+    token_count: int
+
+
 class Assignment(Message, frozen=True):
     """The complete instructions of a pipeline's leader for one worker."""
 
@@ -195,6 +203,8 @@ class Assignment(Message, frozen=True):
     remote_copy_bytes_per_s: float = 0.0  # of its copies from behind other switches; 0: no limit
     # By layer: a member with a warm cache that sends this worker's copy beside the owners.
     standby_sources: dict[int, str] = {}
+    # Of the rows in flight, which may no longer pass the owners that computed those drafts.
+    accepted_drafts: tuple[AcceptedDraft, ...] = ()
 
 
 class LiveSequences(Message, frozen=True):
@@ -434,9 +444,9 @@ class MicrobatchResult(Message, frozen=True):
     stamp: Stamp
     microbatch_id: int
     end_layer: int
-    token_ids: list[int]  # of the rows that sample, in order
+    token_ids: list[int]  # each row's `sample_count`, in order
     route: Route = Route.DECODE
-    logprobs: Sequence[TokenLogprobs] = ()  # of the rows that request them, in order
+    logprobs: Sequence[TokenLogprobs] = ()  # for the tokens of the rows that request them
     is_split: bool = False
 
 
@@ -448,9 +458,32 @@ class Row(Record, frozen=True):
     start_position: int
     token_count: int
     exit_layer: int  # layers from here on already have these positions
-    sampling: SamplingParameters | None  # set if the row ends with the last known token
-    token_index: int  # of the token to sample
+    sampling: SamplingParameters | None  # set if the row has the last known token
+    token_index: int  # of the first token to sample
     prefix: Prefix = ()  # `start_position` includes it
+    draft_count: int = 0  # of `token_count`: the last tokens, which are unverified
+    accepted_count: int = 0  # the positions before `start_position` that its last draft wrote
+    # After each draft token. If it is empty, `sampling` applies to all of them.
+    draft_sampling: tuple[SamplingParameters, ...] = ()
+
+    @property
+    def known_end(self) -> int:
+        """The position of the first draft token, or the row's end."""
+        return self.start_position + self.token_count - self.draft_count
+
+    @property
+    def known_count(self) -> int:
+        """The entries that its commit adds to the sequence."""
+        return self.accepted_count + self.token_count - self.draft_count
+
+    @property
+    def sample_count(self) -> int:
+        return 0 if self.sampling is None else 1 + self.draft_count
+
+    @property
+    def accepted_draft(self) -> AcceptedDraft:
+        start = self.extent_lengths[-1][1] - self.token_count - self.accepted_count
+        return AcceptedDraft(self.sequence_id, start, self.accepted_count)
 
     @property
     def extent_lengths(self) -> Prefix:

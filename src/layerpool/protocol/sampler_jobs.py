@@ -18,8 +18,9 @@ class SamplerJob(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
     sampler_id: SamplerId
     token_index: int
-    token_ids: list[int]  # with `request`, all output tokens; otherwise only the last one
+    token_ids: list[int]  # with `request`, all output tokens; otherwise those since the last job
     request: GenerationRequest | None = None
+    draft_token_ids: list[int] = []
 
 
 class SamplerRelease(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -36,6 +37,8 @@ class SamplerResult(msgspec.Struct, frozen=True, array_like=True):
     parameters: SamplingParameters | None = None
     error: str = ""
     is_constant: bool = False  # `parameters` also apply to all later tokens
+    # After each draft token, up to the first that the grammar excludes.
+    draft_parameters: list[SamplingParameters] = []
 
 
 SamplerCommand = SamplerJob | SamplerRelease

@@ -172,6 +172,8 @@ class PipelineStatus(msgspec.Struct, kw_only=True):
     relay_nodes: list[str] = []  # without one of them, every plan crosses a cut link
     drain_obstacles: dict[str, DrainObstacle] = {}  # by leaving node; other than a lack of memory
     move_counts: MoveCounts = msgspec.field(default_factory=MoveCounts)
+    drafted_token_count: int = 0  # cumulative under this leader
+    accepted_token_count: int = 0  # of those
 
 
 class SwitchStatus(msgspec.Struct, kw_only=True):

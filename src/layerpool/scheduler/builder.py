@@ -18,6 +18,7 @@ from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.selection import PrefillSelector
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
+from layerpool.scheduler.speculation.speculator import Speculator
 from layerpool.scheduler.states import SequenceState
 
 MAX_MICROBATCH_BYTES = 8 * 2**20
@@ -31,8 +32,9 @@ MAX_PREFILL_TOKEN_COUNT = 2048
 def _estimate_header_bytes(row: Row) -> int:
     """Return an upper bound on the encoded size of `row` and its token ids."""
     size_bytes = 128 + 5 * row.token_count + 16 * len(row.prefix)
-    if row.sampling and (options := row.sampling.row_options):
-        size_bytes += sum(len(value) for value in astuple(options) if isinstance(value, bytes))
+    for sampling in (row.sampling, *row.draft_sampling):
+        if sampling and (options := sampling.row_options):
+            size_bytes += sum(len(value) for value in astuple(options) if isinstance(value, bytes))
     return size_bytes
 
 
@@ -44,6 +46,7 @@ class MicrobatchBuilder:
         prompt_policy: PromptRoutePolicy,
         get_admissible_sequences: Callable[[], list[Sequence]],
         admit_sequence: Callable[[float, Sequence], None],
+        speculator: Speculator,
     ) -> None:
         self.all_layers_ratio = 1.0  # of a replay's budget, for a row that passes all layers
         self.prompt_cache = PromptCacheLedger(manifest.max_prompt_cache_tokens)
@@ -55,6 +58,7 @@ class MicrobatchBuilder:
             queues, prompt_policy, self.prompt_cache, get_admissible_sequences
         )
         self._admit_sequence = admit_sequence
+        self._speculator = speculator
         self._batch_token_credit = self._batch_credit_s = 0.0
 
     def fill_decode_microbatch(self, batch: IssuedMicrobatch, timing: PipelineTiming) -> None:
@@ -123,7 +127,7 @@ class MicrobatchBuilder:
             and len(batch.token_ids) < max_token_count
         ):
             sequence = next(iter(ready))
-            self._add_row(batch, sequence, sequence.length - sequence.issued_length)
+            self._add_row(batch, sequence, sequence.unissued_count, is_decode=True)
 
     def _add_prefill_rows(
         self,
@@ -165,9 +169,15 @@ class MicrobatchBuilder:
                 return
             free_count -= token_count
 
-    def _add_row(self, batch: IssuedMicrobatch, sequence: Sequence, token_count: int) -> None:
-        batch.attended_token_count += token_count * (sequence.issued_length + (token_count - 1) / 2)
+    def _add_row(
+        self, batch: IssuedMicrobatch, sequence: Sequence, token_count: int, is_decode: bool = False
+    ) -> None:
         row = sequence.issue_row(token_count, self._manifest.layer_count, batch.token_ids)
+        if is_decode:
+            row = self._speculator.extend_row(batch, sequence, row)
+        batch.attended_token_count += row.token_count * (
+            row.start_position + (row.token_count - 1) / 2
+        )
         batch.rows.append(row)
         batch.header_bytes += _estimate_header_bytes(row)
         batch.sequences.append(sequence)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Collection
 
+from layerpool.protocol.messages import AcceptedDraft
 from layerpool.protocol.routes import Lane, Route
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 
@@ -42,7 +43,7 @@ class InFlightTable:
             or batch.route is not route
             or batch.sampled_token_ids is not None
             or end_layer < max(row.exit_layer for row in batch.rows)
-            or len(token_ids) != sum(row.sampling is not None for row in batch.rows)
+            or len(token_ids) != sum(row.sample_count for row in batch.rows)
         ):
             return None
         batch.sampled_token_ids = token_ids
@@ -80,6 +81,10 @@ class InFlightTable:
                 if row.sequence_id not in admitted_ids:
                     sequence_ids.update((key for key, _ in row.prefix), [row.sequence_id])
         return sequence_ids
+
+    def list_accepted_drafts(self) -> list[AcceptedDraft]:
+        rows = (row for batch in self.batches.values() if batch.drafts for row in batch.rows)
+        return [row.accepted_draft for row in rows if row.accepted_count]
 
     def has_deferred_rows(self) -> bool:
         return any(batch.is_deferred for batch in self.batches.values())

@@ -16,6 +16,7 @@ from layerpool.scheduler.memory import CacheManager
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.replay import get_replay_timing
+from layerpool.scheduler.speculation.speculator import Speculator
 from layerpool.scheduler.table import SequenceTable
 
 PREFILL_PAUSE_S = 1.0
@@ -36,6 +37,7 @@ class MicrobatchIssuer:
         cache: CacheManager,
         in_flight: InFlightTable,
         prompt_policy: PromptRoutePolicy,
+        speculator: Speculator,
     ) -> None:
         self.budget = Budget()
         self.has_prompt_route = False  # in the newest plan
@@ -52,6 +54,7 @@ class MicrobatchIssuer:
             prompt_policy,
             cache.list_admissible_sequences,
             cache.admit_sequence,
+            speculator,
         )
         self._prefill_resume_s = -math.inf
 
@@ -103,7 +106,7 @@ class MicrobatchIssuer:
             self._prompt_policy.record_round_trip(
                 duration_s, len(batch.token_ids), batch.attended_token_count
             )
-        elif not batch.is_deferred and end_layer == self._layer_count:
+        elif not (batch.is_deferred or batch.drafts) and end_layer == self._layer_count:
             # Only in a full pipeline does a round trip equal the predicted gap.
             awaited_count = self._in_flight.awaited_decode_count + 1
             is_saturated = awaited_count >= batch.budget.microbatch_count - 1

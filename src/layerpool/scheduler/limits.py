@@ -43,11 +43,11 @@ class BatchShare(NamedTuple):
     gap_s: float  # as predicted
 
 
-def _get_gap_limit_s(decode_gap_s: float, min_limit_s: float = NORMAL_GAP_LIMIT_S) -> float:
+def get_gap_limit_s(decode_gap_s: float, min_limit_s: float = NORMAL_GAP_LIMIT_S) -> float:
     return min(max((1 + PREFILL_RATIO) * decode_gap_s, min_limit_s), MAX_GAP_LIMIT_S)
 
 
-def _get_stage_work_limit_s(decode_s: float, is_throttled: bool) -> float:
+def get_stage_work_limit_s(decode_s: float, is_throttled: bool) -> float:
     """`decode_s` is the time for which the decodes alone use the busiest node in each cycle."""
     if is_throttled or decode_s > MAX_STAGE_WORK_S:
         return math.inf  # the slowdown has happened, or would pause the streams anyway
@@ -90,7 +90,7 @@ class GapLimits:
         decode_gap_s = ratio * float(cycles.gap_s.min())
         self._max_gap_s = min(
             max(self._max_gap_s, decode_gap_s) + GAP_INCREASE_PER_S * min(elapsed_s, 1.0),
-            _get_gap_limit_s(decode_gap_s),
+            get_gap_limit_s(decode_gap_s),
         )
         min_limit_s = (1 + PREFILL_RATIO) * ratio * timing.predict_cycle_s(1, 1, 0)
         gap_s = max(self._max_gap_s, min_limit_s)
@@ -100,9 +100,7 @@ class GapLimits:
         if allows_prefill or not decodes.token_count:
             decode_s = float(cycles.layer_s[cycles.gap_s.argmin(), 0]) * timing.bottleneck_factor
             speed_ratio = min(ratio, 1.0)  # a longer gap is latency, which no slowdown scales
-            stage_s = _get_stage_work_limit_s(
-                speed_ratio * decode_s, timing.is_bottleneck_throttled
-            )
+            stage_s = get_stage_work_limit_s(speed_ratio * decode_s, timing.is_bottleneck_throttled)
             token_counts = model.count_max_tokens(
                 decodes, position, gap_s / ratio, stage_s / speed_ratio
             )
@@ -127,7 +125,7 @@ class GapLimits:
         # requests would get a multiple of a gap that is longer than the actual one.
         compute_s = max(decode_gap_s - timing.hop_overhead_s, 0.0)
         min_limit_s = min(STAGE_WORK_LIMIT_S * max(ratio, 1.0), NORMAL_GAP_LIMIT_S)
-        limit_s = _get_gap_limit_s(ratio * decode_gap_s, min_limit_s) / ratio
+        limit_s = get_gap_limit_s(ratio * decode_gap_s, min_limit_s) / ratio
         gap_s = max(
             min(decode_gap_s + BATCH_GAP_RATIO * compute_s, limit_s),
             model.predict_gap_s(interactive) + MIN_PREFILL_RATIO * compute_s,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from layerpool.protocol.messages import Row
@@ -27,6 +28,20 @@ class IssuedMicrobatch:
     header_bytes: int = 0  # an upper bound, as issued
     bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
     sampled_token_ids: list[int] | None = None  # None until its result arrives
+    # By sequence id: the draft tokens of each row that has or follows a draft.
+    drafts: dict[int, list[int]] = field(default_factory=dict)
+
+    def iterate_results(self) -> Iterator[tuple[Row, Sequence, list[int]]]:
+        """Yield each row with its samples, up to the first that differs from its draft."""
+        samples, start = self.sampled_token_ids or [], 0
+        for row, sequence in zip(self.rows, self.sequences, strict=True):
+            end = start + (row.sampling is not None)
+            for draft_id in self.drafts[row.sequence_id] if row.draft_count else ():
+                if samples[end - 1] != draft_id:
+                    break
+                end += 1
+            yield row, sequence, samples[start:end]
+            start += row.sample_count
 
     def split_off_prompt_rows(self) -> IssuedMicrobatch:
         """Keep the decode rows, and return the others, as a slow worker has divided them."""

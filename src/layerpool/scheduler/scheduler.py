@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, ModelManifest, SamplingParameters
 from layerpool.planner.interface import CacheDemand
 from layerpool.protocol.messages import (
+    AcceptedDraft,
     LogEntry,
     RequestFailure,
     StageLengths,
@@ -28,6 +29,7 @@ from layerpool.scheduler.progress import ProgressTracker
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.speculation.speculator import Speculator
 from layerpool.scheduler.table import SequenceTable
 from layerpool.scheduler.validation import validate_table
 
@@ -50,8 +52,9 @@ class Scheduler:
         self._table = table = SequenceTable(manifest, self._queues, reuses_prefixes)
         self._cache = CacheManager(table, manifest.max_context_tokens)
         self._in_flight = InFlightTable()
+        self.speculator = Speculator(table.admitted, manifest.vocabulary_size)
         self._issuer = MicrobatchIssuer(
-            manifest, table, self._cache, self._in_flight, self._prompt_policy
+            manifest, table, self._cache, self._in_flight, self._prompt_policy, self.speculator
         )
         self._refreshed_s = -math.inf
         self._runs: list[TokenRun] = []  # since the last `commit_results`
@@ -184,6 +187,10 @@ class Scheduler:
         caches = [sequence.get_fenced_cache(layer_count) for sequence in self.admitted.values()]
         return caches + self.prefixes.get_trusted_caches()
 
+    def list_accepted_drafts(self) -> list[AcceptedDraft]:
+        """Return `Assignment.accepted_drafts`."""
+        return self._in_flight.list_accepted_drafts()
+
     def count_trusted_entries(self) -> list[int]:
         """Return, by layer, the number of entries in a complete copy of its cache."""
         return self._table.count_trusted_entries()
@@ -200,6 +207,7 @@ class Scheduler:
         issuer.has_prompt_route, issuer.is_prompt_route_revoked = has_prompt_route, False
         in_flight.next_microbatch_id = max(in_flight.next_microbatch_id, first_microbatch_id)
         table.next_sequence_id = max(table.next_sequence_id, epoch << 32)
+        self.speculator.start_epoch(in_flight.next_microbatch_id)
 
     def discard_microbatches(self) -> None:
         self._in_flight.discard_microbatches()
@@ -232,6 +240,7 @@ class Scheduler:
         load = self._cache.refresh_demand(now_s, elapsed_s, self.budget.predicted_gap_s)
         self.progress.update_sequences(self._table.admitted, load.pending)
         self._issuer.update_budget(now_s, elapsed_s, load)
+        self.speculator.update_load(self.capacity, self.demand, self.budget.microbatch_count)
 
     def create_microbatch(self, now_s: float) -> IssuedMicrobatch | None:
         """Return the next microbatch of either route."""
@@ -278,7 +287,7 @@ class Scheduler:
             token_id = sequence.pending_token_id if length > sequence.committed_length else None
             self._table.complete_handover(now_s, sequence, length)
             if token_id is not None:
-                self._commit_token(now_s, sequence, token_id, self.next_microbatch_id)
+                self._commit_tokens(now_s, sequence, [token_id], self.next_microbatch_id)
 
     def commit_results(self, now_s: float) -> tuple[list[TokenRun], list[Sequence]]:
         """Commit the rows of each sequence in order.
@@ -287,7 +296,7 @@ class Scheduler:
         """
         for batch in [b for b in self.in_flight.values() if b.sampled_token_ids is not None]:
             if all(
-                row.start_position == sequence.committed_length
+                row.start_position - row.accepted_count == sequence.committed_length
                 for row, sequence in zip(batch.rows, batch.sequences, strict=True)
                 if self.admitted.get(row.sequence_id) is sequence
             ):
@@ -298,39 +307,43 @@ class Scheduler:
 
     def _commit_microbatch(self, now_s: float, batch: IssuedMicrobatch) -> None:
         del self._in_flight.batches[batch.microbatch_id]
-        self.committed_token_count += len(batch.token_ids)
-        sampled_token_ids = iter(batch.sampled_token_ids or ())
         is_decode = batch.route is Route.DECODE
-        for row, sequence in zip(batch.rows, batch.sequences, strict=True):
-            token_id = next(sampled_token_ids) if row.sampling else None
+        for row, sequence, token_ids in batch.iterate_results():
+            self.committed_token_count += (known_count := row.known_count)
             if self.admitted.get(row.sequence_id) is not sequence:
                 continue
             sequence.commit_row(row)
             self._table.changed_sequences.add(sequence)
-            if is_decode and sequence.committed_length % BLOCK_TOKEN_COUNT < row.token_count:
+            if is_decode and sequence.committed_length % BLOCK_TOKEN_COUNT < known_count:
                 self.prefixes.publish_blocks(sequence)  # the row has completed a block
-            if token_id is not None and row.token_index == len(sequence.output_token_ids):
+            if token_ids and row.token_index == len(sequence.output_token_ids):
+                if row.draft_count:
+                    token_ids = self.speculator.accept_tokens(
+                        batch.microbatch_id, sequence, row, token_ids
+                    )
                 if is_decode:
-                    self._commit_token(now_s, sequence, token_id, batch.microbatch_id)
+                    self._commit_tokens(now_s, sequence, token_ids, batch.microbatch_id)
                     continue
-                sequence.pending_token_id = token_id
+                sequence.pending_token_id = token_ids[0]
                 sequence.committed_length = sequence.issued_length = sequence.length - 1
             if sequence.needs_handover:
                 self._queues.enqueue_sequence(now_s, sequence)
 
-    def _commit_token(
-        self, now_s: float, sequence: Sequence, token_id: int, microbatch_id: int
+    def _commit_tokens(
+        self, now_s: float, sequence: Sequence, token_ids: list[int], microbatch_id: int
     ) -> None:
-        output, token_index = sequence.output_token_ids, len(sequence.output_token_ids)
-        output.append(token_id)
-        sequence.last_microbatch_id = microbatch_id
-        cached_count = 0 if token_index else sequence.prefix_length
-        sequence.cached_token_count += cached_count
-        self._runs.append(TokenRun(sequence.request_id, token_index, [token_id], cached_count))
+        """Commit `token_ids`, up to the first that finishes the sequence. Each has its own run."""
         assert sequence.request is not None
-        if sequence.request.is_finished(output, self._manifest.end_token_ids):
-            self.prefixes.publish_blocks(sequence)  # an adopted one may have completed none
-            self._table.remove_sequence(now_s, sequence)
-            self._finished.append(sequence)
-        else:
-            self._queues.enqueue_sequence(now_s, sequence)
+        output, sequence.last_microbatch_id = sequence.output_token_ids, microbatch_id
+        for token_index, token_id in enumerate(token_ids, len(output)):
+            output.append(token_id)
+            cached_count = 0 if token_index else sequence.prefix_length
+            sequence.cached_token_count += cached_count
+            self._runs.append(TokenRun(sequence.request_id, token_index, [token_id], cached_count))
+            if sequence.request.is_finished(output, self._manifest.end_token_ids):
+                self.prefixes.publish_blocks(sequence)  # an adopted one may have completed none
+                self._table.remove_sequence(now_s, sequence)
+                self._finished.append(sequence)
+                return
+        self._queues.enqueue_sequence(now_s, sequence)
+        self.speculator.record_tokens(sequence)

@@ -247,7 +247,7 @@ class Sequence:
         )
 
     def commit_row(self, row: Row) -> None:
-        self.committed_length = row.start_position + row.token_count
+        self.committed_length = row.known_end
         if self.retained_lengths and all(
             length <= self.committed_length for _, length in self.retained_lengths
         ):

@@ -39,7 +39,7 @@ def validate_table(table: SequenceTable, batches: Iterable[IssuedMicrobatch]) ->
     for batch in batches:
         for row, sequence in zip(batch.rows, batch.sequences, strict=True):
             if table.admitted.get(row.sequence_id) is sequence:
-                rows[sequence].append((batch.route, row.token_count))
+                rows[sequence].append((batch.route, row.known_count))
     for sequence in [*table.sequences.values(), *table.admitted.values(), *queue_names]:
         names = queue_names[sequence]
         if violation := next(_find_violations(table, sequence, names, rows[sequence]), None):

@@ -246,5 +246,6 @@ def _create_settings(spec: PoolSpec) -> PoolSettings:
         standby_mode=options.standby_mode or defaults.standby_mode,
         cutover_mode=options.cutover_mode or defaults.cutover_mode,
         prefix_reuse=options.prefix_reuse,
+        speculation=False,  # a lookup would predict the placeholder tokens of a conversation
         min_worker_count=sum(worker.is_online for worker in spec.workers),
     )

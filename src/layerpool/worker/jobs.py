@@ -14,11 +14,13 @@ from layerpool.models.interface import (
     ByteArray,
     IndexArray,
     Layer,
+    SamplingParameters,
     TokenLogprobs,
     YieldCallback,
 )
 from layerpool.models.sampling import sample_rows
 from layerpool.protocol.messages import Microbatch
+from layerpool.worker.cache.drafts import DraftTable
 from layerpool.worker.cache.paged import LayerCache
 
 
@@ -36,6 +38,9 @@ class Job:
     # By row: the entries that it reads from other sequences. `layout` and `present_lengths` count
     # them; the lengths of a `LayerCache` do not.
     prefix_lengths: IndexArray | int = 0
+    draft_table: DraftTable | None = None  # of its cache, if a row has or follows a draft
+    draft_counts: IndexArray | int = 0  # by row, as in `Row`
+    accepted_counts: IndexArray | int = 0
     is_cancelled: bool = False
     is_outdated: bool = False  # a newer plan has arrived, which may wait for the job's end
     corrupt_layer: int | None = None  # the job ended there, and has no result
@@ -56,6 +61,20 @@ class Job:
     @property
     def end_layer(self) -> int:
         return self.microbatch.next_layer + len(self.layers)
+
+    @property
+    def known_ends(self) -> IndexArray:
+        """By row: the length of its own extent after the job, which excludes a draft."""
+        ends: IndexArray = self.layout.start_positions + self.layout.token_counts
+        return ends - self.prefix_lengths - self.draft_counts
+
+    def record_drafts(self) -> None:
+        """Call this on the event loop, once the job has computed all of its layers."""
+        if self.draft_table:
+            layer_caches, ends = [layer_cache for _, layer_cache in self.layers], self.known_ends
+            for row in np.flatnonzero(self.draft_counts):
+                index = int(self.sequence_indexes[row])
+                self.draft_table.record_draft(index, int(ends[row]), layer_caches)
 
     def writes_entries_of(self, microbatch: Microbatch, end_layer: int) -> bool:
         """Whether it writes cache entries that `microbatch` reads or writes before `end_layer`."""
@@ -111,14 +130,17 @@ def _run_layers(
 
 
 def _sample_tokens(job: Job, layer: Layer) -> tuple[list[int], dict[int, TokenLogprobs]]:
-    rows = job.microbatch.rows
-    is_sampled = [row.sampling is not None for row in rows]
-    if not any(is_sampled):
+    """Sample after each row's last known token, and after each of its draft tokens."""
+    offsets: list[int] = []
+    parameters: list[SamplingParameters] = []
+    token_indexes: list[int] = []
+    end = 0
+    for row in job.microbatch.rows:
+        end += row.token_count
+        if row.sampling:
+            offsets += range(end - row.sample_count, end)
+            parameters += [row.sampling, *(row.draft_sampling or [row.sampling] * row.draft_count)]
+            token_indexes += range(row.token_index, row.token_index + row.sample_count)
+    if not offsets:
         return [], {}
-    last_tokens = np.cumsum(job.layout.token_counts)[is_sampled] - 1
-    return sample_rows(
-        layer,
-        job.activations[last_tokens],
-        [row.sampling for row in rows if row.sampling],
-        [row.token_index for row in rows if row.sampling],
-    )
+    return sample_rows(layer, job.activations[offsets], parameters, token_indexes)

@@ -202,6 +202,7 @@ class WorkerNode:
             self.caches.move_layers()
         if is_revocation:
             self._apply_fence(assignment, previous)
+        self.cache.drafts.accept_drafts(assignment.accepted_drafts)
         self._port.handle_assignment(is_revocation)
         if assignment.fence:
             lengths = tuple(map(self._get_stage_lengths, Route))
@@ -390,10 +391,10 @@ class WorkerNode:
             self._free_void_entries()
         elif job.corrupt_layer is None:
             self._forward_output(job)
-            layout, indexes = job.layout, job.sequence_indexes
-            ends = layout.start_positions + layout.token_counts - job.prefix_lengths
+            layout, indexes, ends = job.layout, job.sequence_indexes, job.known_ends
             for _, layer_cache in job.layers:
                 layer_cache.lengths[indexes] = np.maximum(layer_cache.lengths[indexes], ends)
+            job.record_drafts()
             self.samples.append(
                 StageSample(
                     job.microbatch.next_layer,
@@ -503,6 +504,12 @@ class WorkerNode:
         if not ready_layers.issuperset(layer_range):
             return None
         rows = microbatch.rows
+        draft_counts: IndexArray | int = 0
+        accepted_counts: IndexArray | int = 0
+        if has_drafts := any(row.draft_count or row.accepted_count for row in rows):
+            cache.drafts.accept_drafts(row.accepted_draft for row in rows if row.accepted_count)
+            draft_counts = np.array([row.draft_count for row in rows], np.int64)
+            accepted_counts = np.array([row.accepted_count for row in rows], np.int64)
         indexes = cache.get_indexes(row.sequence_id for row in rows)
         starts = np.array([row.start_position for row in rows], np.int64)
         layers = [(self.layers[key], cache.layers[key]) for key in layer_range]
@@ -516,13 +523,13 @@ class WorkerNode:
             lengths += prefix_lengths
         for running in self.jobs:
             if running.layers == layers and not running.is_preemptible:  # it ends before this one
-                ends = {
-                    r.sequence_id: r.start_position + r.token_count for r in running.microbatch.rows
-                }
+                ends = {row.sequence_id: row.known_end for row in running.microbatch.rows}
                 lengths = np.maximum(lengths, [ends.get(row.sequence_id, 0) for row in rows])
         if (lengths < starts).any():
             return None
         counts = np.array([row.token_count for row in rows], np.int64)
+        if has_drafts and ((lengths > starts + counts - draft_counts) * draft_counts).any():
+            return None  # a draft never overwrites an entry that counts
         for resizable_cache in self.caches:
             resizable_cache.resize_memory()
         try:
@@ -541,6 +548,9 @@ class WorkerNode:
             [lengths[offset] if flag else None for offset, flag in enumerate(has_overlap)],
             is_last_stage=end_layer == self._manifest.layer_count,
             prefix_lengths=prefix_lengths,
+            draft_table=cache.drafts if has_drafts else None,
+            draft_counts=draft_counts,
+            accepted_counts=accepted_counts,
             min_thread_share=self._sharing.get_min_thread_share(microbatch),
         )
 

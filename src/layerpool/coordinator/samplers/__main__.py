@@ -16,18 +16,12 @@ from pathlib import Path
 
 import msgspec
 
-from layerpool.coordinator.samplers.frames import HEARTBEAT_INTERVAL_S, LENGTH_PREFIX, encode_frame
+from layerpool.coordinator.samplers.frames import HEARTBEAT_INTERVAL_S, encode_frame, read_frame
 from layerpool.coordinator.samplers.threads import SamplerThreads
 from layerpool.models.directory import ModelDirectory, ModelSnapshot
 from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerResult
 
 GIL_SWITCH_INTERVAL_S = 0.0002  # a fast sampler takes the GIL several times for each mask
-
-
-def read_frame() -> bytes:
-    """Return no bytes at the end of the input."""
-    prefix = sys.stdin.buffer.read(LENGTH_PREFIX.size)
-    return prefix and sys.stdin.buffer.read(*LENGTH_PREFIX.unpack(prefix))
 
 
 def read_commands(handle_commands: Callable[[list[SamplerCommand]], object]) -> None:

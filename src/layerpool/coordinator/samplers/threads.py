@@ -41,6 +41,7 @@ class _Entry:
 
     request: GenerationRequest
     token_ids: list[int] = field(default_factory=list)
+    draft_token_ids: list[int] = field(default_factory=list)
     sampler: SequenceSampler | None = None
     speed: _Speed = _Speed.UNKNOWN
     is_busy: bool = False
@@ -80,7 +81,7 @@ class SamplerThreads:
             asyncio.get_running_loop().call_soon(self._handle_results, [result])
             return
         entry.token_ids += job.token_ids
-        entry.is_busy = True
+        entry.draft_token_ids, entry.is_busy = job.draft_token_ids, True
         flow_id = entry.request.api_key_id, entry.speed
         if flow_id not in self._queues:
             self._queues[flow_id] = deque()
@@ -107,7 +108,7 @@ class SamplerThreads:
                 was_compiled = entry.sampler is not None
                 results.append(self._compute_result(sampler_id, entry))
                 start_s, cpu_s = cpu_s, get_thread_time_s()
-                if cpu_s - start_s <= SLICE_CPU_S:
+                if cpu_s - start_s <= SLICE_CPU_S * (1 + len(entry.draft_token_ids)):
                     entry.speed = _Speed.FAST
                 elif was_compiled:
                     entry.speed = _Speed.SLOW
@@ -119,6 +120,7 @@ class SamplerThreads:
         try:
             entry.sampler = entry.sampler or create_sampler(self._model, entry.request)
             parameters = entry.sampler.create_parameters(entry.token_ids)
+            draft_parameters = entry.sampler.create_draft_parameters(entry.draft_token_ids)
         except GrammarError as error:
             reason = f"the schema cannot be enforced at token {token_index}: {error}"
             return SamplerResult(sampler_id, token_index, error=reason)
@@ -126,7 +128,7 @@ class SamplerThreads:
             logger.exception("the sampler of %s failed", sampler_id.request_id)
             reason = f"the sampler failed at token {token_index} with {type(error).__name__}"
             return SamplerResult(sampler_id, token_index, error=reason)
-        return SamplerResult(sampler_id, token_index, parameters)
+        return SamplerResult(sampler_id, token_index, parameters, draft_parameters=draft_parameters)
 
 
 def create_sampler(model: Model, request: GenerationRequest) -> SequenceSampler:

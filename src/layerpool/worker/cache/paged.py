@@ -14,6 +14,7 @@ import numpy as np
 
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, IndexArray
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, Prefix, TrustedCache
+from layerpool.worker.cache.drafts import DraftTable
 from layerpool.worker.pages import CacheMemory, create_cache_memory
 
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
@@ -62,6 +63,7 @@ class PagedCache:
         self.layers: dict[int, LayerCache] = {}
         self.indexes: dict[int, int] = {}  # sequence id -> sequence index
         self.max_lengths: dict[int, int] = {}  # by sequence id; whole blocks
+        self.drafts = DraftTable(self.indexes)
         blocks_per_sequence = -(-max_context_tokens // BLOCK_TOKEN_COUNT)
         self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
         self._max_block_count = max_layer_bytes // self._block_bytes
@@ -243,6 +245,7 @@ class PagedCache:
     def truncate_sequences(self, trusted: list[TrustedCache]) -> None:
         """Keep only the trusted prefixes, and release every other sequence."""
         self.max_lengths = {}
+        self.drafts.remove_all_drafts()
         trusted = [entry for entry in trusted if entry.sequence_id in self.indexes]
         self.release_sequences(self.indexes.keys() - {entry.sequence_id for entry in trusted})
         indexes = self.get_indexes(entry.sequence_id for entry in trusted)
@@ -386,6 +389,7 @@ class PagedCache:
             raise CacheInUseError
 
     def _free_last_blocks(self, index: int, kept_count: int) -> None:
+        self.drafts.remove_draft(index)
         blocks = self._block_tables[index, kept_count : self._block_counts[index]].tolist()
         self._resident_free_blocks.update(blocks)
         for block in blocks:

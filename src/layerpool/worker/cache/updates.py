@@ -70,8 +70,8 @@ def merge_segments(segments: Iterable[CacheSegment]) -> list[CacheSegment]:
 def get_written_segments(job: Job) -> list[CacheSegment]:
     """Return the entries that `job` added, without those that it only recomputed."""
     sequence_ids = [row.sequence_id for row in job.microbatch.rows]
-    starts = job.layout.start_positions - job.prefix_lengths
-    ends = starts + job.layout.token_counts
+    starts = job.layout.start_positions - job.prefix_lengths - job.accepted_counts
+    ends = job.known_ends
 
     def get_starts(layer: int) -> list[int] | None:
         lengths = job.present_lengths[layer - job.microbatch.next_layer]

@@ -1,0 +1,1 @@
+"""Exact speculative decoding: proposes draft tokens, and decides how many a row verifies."""

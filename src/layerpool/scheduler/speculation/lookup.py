@@ -1,0 +1,38 @@
+"""Drafts without a model: what followed the last tokens where the context had them before."""
+
+from __future__ import annotations
+
+import sys
+
+from layerpool.protocol.draft_jobs import Proposal
+from layerpool.scheduler.sequences import Sequence
+
+MATCH_LENGTHS = (1, 2, 3, 4, 6, 8, 12, 16, 32)
+"""A draft token's level is the index of the longest of these that matches before it."""
+_LEVELS = [sum(n <= length for n in MATCH_LENGTHS) - 1 for length in range(MATCH_LENGTHS[-1] + 1)]
+
+
+class NgramLookup:
+    """Keeps one character for each token, so that `str.rfind` needs no index."""
+
+    def __init__(self) -> None:
+        self._text = ""
+
+    def propose_tokens(self, sequence: Sequence, max_count: int) -> Proposal:
+        new_ids = sequence.get_token_ids(len(self._text), sequence.length)
+        self._text += "".join([chr(token_id % sys.maxunicode) for token_id in new_ids])
+        match_length, end = self._find_longest_match()
+        source = sequence.get_token_ids(end, end + max_count) if match_length else []
+        token_ids = (source * max_count)[:max_count]  # a match that overlaps the end repeats
+        levels = [_LEVELS[min(match_length + i, MATCH_LENGTHS[-1])] for i in range(len(token_ids))]
+        return Proposal(len(sequence.output_token_ids), token_ids, levels)
+
+    def _find_longest_match(self) -> tuple[int, int]:
+        """Return the length and the end of the last earlier occurrence of the longest suffix."""
+        text = self._text
+        match_length, end = 0, len(text) - 1
+        for length in MATCH_LENGTHS:
+            if (start := text.rfind(text[-length:], 0, end)) < 0:
+                break
+            match_length, end = length, start + length
+        return match_length, end

@@ -1,0 +1,40 @@
+"""Makes a coordinator draft under any load, with its own synthetic model as `--draft-model`.
+
+That model runs without its cost, and a quarter of its tokens are replaced by wrong ones.
+"""
+
+import random
+import sys
+
+
+def force_drafts():
+    from layerpool.protocol import draft_jobs
+
+    draft_jobs.MAX_MODEL_STREAM_COUNT = 48  # before any module imports it
+
+    from layerpool.coordinator.drafter import model, source
+    from layerpool.models.directory import ModelDirectory
+    from layerpool.models.synthetic.backend import create_derived_layer
+    from layerpool.models.synthetic.config import parse_config
+    from layerpool.scheduler.speculation.policy import DraftPolicy
+
+    sample_tokens = model.sample_tokens
+
+    def sample_with_errors(logits, *arguments):
+        is_wrong = random.random() < 0.25
+        return [random.randrange(logits.size)] if is_wrong else sample_tokens(logits, *arguments)
+
+    def load_free_layer(directory, backend, layer_index):
+        return create_derived_layer(parse_config(directory.manifest.config), layer_index)
+
+    def allow_all_drafts(policy, *arguments):
+        policy.max_count, policy.cycle_s = 4, 10.0
+
+    model.sample_tokens = sample_with_errors
+    source.open_draft_model = lambda name, data_directory, pool_model: pool_model
+    ModelDirectory.load_layer = load_free_layer
+    DraftPolicy.update_costs = allow_all_drafts
+
+
+if {"coordinator", "layerpool.coordinator.drafter"} & set(sys.orig_argv):
+    force_drafts()

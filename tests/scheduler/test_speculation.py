@@ -1,0 +1,150 @@
+"""Drafts on a pipeline whose model repeats its prompt, or generates tokens that never recur."""
+
+import pytest
+
+from layerpool.planner.interface import PipelineTiming
+from layerpool.protocol.draft_jobs import DraftResult, Proposal
+from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.messages import AcceptedDraft
+from layerpool.scheduler.sequences import Sequence
+from layerpool.scheduler.speculation.lookup import NgramLookup
+from layerpool.scheduler.speculation.model_drafts import MAX_TIMEOUT_S, ModelDrafter
+from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, change_capacity, create_request
+
+PERIOD = 10  # the length of a prompt
+
+
+class DraftingPipeline(Pipeline):
+    def __init__(self, period=PERIOD, token_s=0.0005, granted_count=10**6):
+        super().__init__()
+        self.period = period
+        timing = PipelineTiming(LayerCost(0.01, token_s, 0.0), 2, 6, 0, 0, 0)
+        change_capacity(self.scheduler, timing=timing)
+        self.scheduler.speculator.enable_drafts(lambda request_id: granted_count)
+
+    def return_result(self, batch):
+        indexes = [row.token_index + i for row in batch.rows for i in range(row.sample_count)]
+        token_ids = [index % self.period for index in indexes]
+        self.scheduler.record_result(self.now_s, batch.microbatch_id, LAYER_COUNT, token_ids)
+
+    def run_step(self):
+        super().run_step()
+        self.scheduler.validate_state()
+
+    def run_until_draft(self):
+        self.run_until(lambda: self.rows and self.rows[-1].draft_count > 1)
+
+
+@pytest.mark.parametrize(
+    ("token_ids", "expected_ids"),
+    [
+        ([1, 2, 3], []),
+        ([1, 2, 7, 8, 9, 5, 2, 6, 1, 2], [7, 8, 9, 5]),  # the longest match
+        ([2, 7, 0, 2, 8, 9, 1, 2], [8, 9, 1, 2]),  # the last one
+        ([5, 1, 2, 1, 2], [1, 2, 1, 2]),
+    ],
+)
+def test_lookup_continues_an_earlier_occurrence(token_ids, expected_ids):
+    sequence = Sequence("a", None, token_ids[1:])
+    request = create_request("a", prompt_length=1)
+    request.prompt_token_ids[:] = token_ids[:1]
+    sequence.attach_reader(request)
+    assert NgramLookup().propose_tokens(sequence, 4).token_ids == expected_ids
+
+
+def test_repetitive_output_takes_few_rows_and_ends_at_max_tokens():
+    pipeline = DraftingPipeline()
+    pipeline.submit_request("a", max_tokens=200)
+    pipeline.run_until_idle()
+    assert pipeline.outputs["a"] == [index % PERIOD for index in range(200)]
+    assert len(pipeline.rows) < 40
+    assert sum(row.token_count for row in pipeline.rows) == PERIOD + 199  # nothing twice
+
+
+def test_stop_token_inside_a_draft_ends_the_output():
+    pipeline = DraftingPipeline(period=100)
+    pipeline.submit_request("a", prompt_length=100, max_tokens=200, stop_token_ids=(50,))
+    pipeline.run_until_idle()
+    assert pipeline.outputs["a"] == list(range(51))
+    assert pipeline.rows[-1].token_index + pipeline.rows[-1].draft_count > 50
+
+
+def test_draft_ends_at_the_grant():
+    pipeline = DraftingPipeline(granted_count=30)
+    pipeline.submit_request("a", max_tokens=50)
+    pipeline.run_until_idle()
+    assert max(row.token_index + row.sample_count for row in pipeline.rows if row.draft_count) == 30
+
+
+@pytest.mark.parametrize(
+    ("fields", "stream_count", "prompt_length"),
+    [({"period": 10**6}, 1, 1), ({"token_s": 0.1}, 1, PERIOD), ({}, 40, PERIOD)],
+    ids=["no token recurs", "a draft token costs as much as a row", "many streams"],
+)
+def test_nothing_is_drafted_without_a_gain(fields, stream_count, prompt_length):
+    pipeline = DraftingPipeline(**fields)
+    for index in range(stream_count):
+        pipeline.submit_request(str(index), prompt_length=prompt_length, max_tokens=1000)
+    pipeline.run_until(lambda: sum(map(len, pipeline.outputs.values())) > 100 * stream_count)
+    assert not any(row.draft_count for row in pipeline.rows)
+
+
+def test_accepted_tokens_are_computed_again_after_a_new_plan():
+    pipeline = DraftingPipeline()
+    sequence = pipeline.submit_request("a", max_tokens=200)
+    pipeline.run_until_draft()
+    for epoch, is_in_flight in enumerate([False, True], 1):
+        if is_in_flight:
+            [batch] = pipeline.issue_microbatches()
+            pipeline.return_result(batch)
+        pipeline.scheduler.start_epoch(epoch, 0, has_prompt_route=False)
+        pipeline.scheduler.commit_results(pipeline.now_s)
+        committed_length = sequence.committed_length
+        [batch] = pipeline.issue_microbatches()
+        [row] = batch.rows
+        assert (row.start_position, row.accepted_count) == (committed_length, 0)
+        assert row.known_count > 1
+        pipeline.return_result(batch)
+        pipeline.scheduler.commit_results(pipeline.now_s)
+
+
+def test_assignments_name_the_accepted_drafts_of_the_rows_in_flight():
+    pipeline = DraftingPipeline()
+    sequence = pipeline.submit_request("a", max_tokens=200)
+    pipeline.run_until_draft()
+    last_row = pipeline.rows[-1]
+    pipeline.issue_microbatches()
+    expected = AcceptedDraft(sequence.sequence_id, last_row.known_end, last_row.draft_count)
+    assert pipeline.scheduler.list_accepted_drafts() == [expected]
+
+
+def run_with_draft_model(token_offset, duration_s):
+    """Return the count of rows, and of the waits for the draft model, for 300 tokens."""
+    pipeline, wait_count = DraftingPipeline(period=10**6), 0
+    scheduler = pipeline.scheduler
+    drafter = ModelDrafter(scheduler.speculator, scheduler.admitted, has_model=True)
+    pipeline.submit_request("a", prompt_length=1, max_tokens=300)
+    while scheduler.sequences:
+        pipeline.run_step()
+        if job := drafter.create_job(pipeline.now_s):
+            wait_count += drafter.is_awaited(pipeline.now_s)
+            assert not drafter.is_awaited(pipeline.now_s + MAX_TIMEOUT_S)
+            proposals = []
+            for request in job.requests:
+                start, count = request.token_index + token_offset, request.max_count
+                proposals.append(
+                    Proposal(request.token_index, list(range(start, start + count)), [9] * count)
+                )
+            drafter.record_result(pipeline.now_s + duration_s, DraftResult(proposals))
+    assert pipeline.outputs["a"] == list(range(300))
+    return len(pipeline.rows), wait_count
+
+
+def test_rows_wait_for_a_draft_model_that_is_right():
+    row_count, wait_count = run_with_draft_model(token_offset=0, duration_s=0.01)
+    assert row_count - 3 <= wait_count <= row_count < 40
+
+
+@pytest.mark.parametrize(("token_offset", "duration_s"), [(1, 0.01), (0, 1.0)])
+def test_rows_stop_waiting_for_a_draft_model_that_is_wrong_or_slow(token_offset, duration_s):
+    assert run_with_draft_model(token_offset, duration_s)[1] < 60
