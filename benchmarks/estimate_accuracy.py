@@ -36,17 +36,20 @@ from layerpool.testbed.reports.monitor import is_settled
 
 
 @contextlib.contextmanager
-def start_pool(model_path, worker_texts):
+def start_pool(model_path, worker_texts, memory_bytes=None, coordinator_arguments=()):
     """A worker's text is its cores, such as `0,1`, and optionally `:INSTRUCTION_SET`."""
     core_sets, workers = [], []
     for index, text in enumerate(worker_texts):
         cores, _, instruction_set = text.partition(":")
         core_sets.append([int(core) for core in cores.split(",")])
         environment = {"LAYERPOOL_INSTRUCTION_SET": instruction_set} if instruction_set else {}
-        workers.append(WorkerSpec(f"desk-{index}", environment=environment))
+        workers.append(WorkerSpec(f"desk-{index}", memory_bytes, environment=environment))
     options = PoolOptions(thread_count=len(core_sets[0]), pipeline_count=1)
+    spec = PoolSpec(
+        model_path, tuple(workers), options=options, coordinator_arguments=coordinator_arguments
+    )
     with tempfile.TemporaryDirectory() as directory:
-        pool = LocalPool(PoolSpec(model_path, tuple(workers), options=options), Path(directory))
+        pool = LocalPool(spec, Path(directory))
         for worker in workers:
             layer_directory = pool.get_data_directory(worker.name) / "layers"
             layer_directory.mkdir(parents=True)
