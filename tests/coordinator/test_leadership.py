@@ -4,6 +4,7 @@ from unittest import mock
 import pytest
 
 from layerpool.coordinator import leadership
+from layerpool.settings import PoolSettings
 
 
 @pytest.mark.parametrize("is_lease_valid", [True, False])
@@ -16,7 +17,7 @@ def test_a_leader_writes_only_with_a_valid_lease_even_if_its_revision_matches(is
         pipeline_leader = leadership.PipelineLeader(
             identity,
             mock.Mock(),
-            None,
+            PoolSettings(),
             store,
             {},
             lease,
