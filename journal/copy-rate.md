@@ -42,3 +42,13 @@ So a byte costs about a third more than before, and arrives up to three times as
 
 `benchmarks/link_transfers.py` on real processes at `--scale 4`, with an estimate of 80 MB/s for links of 120, on an overloaded host: repairs ran at 54 and 68 MB/s, and an urgent copy at 62. The earlier code's urgent copy ran at 19 MB/s
 beside more traffic.
+
+## The estimate of a port
+
+The limit on pushes and the planner still use the estimate, so at half of the true rate standbys were suspended on links that were 30% full. A rare test now fills the port for 0.4 s and counts all bytes that arrive.
+On simulated separate machines with ports of 122 MB/s, six workers estimated 101 to 122 MB/s, against 35 to 60% of the port from probes alone (in a pool of nine).
+
+## Simulated days
+
+The adaptive rate alone, with chunks of 24 ms, on six days of eight desktops with the default hardware: -0.6 ± 1.6 points of `work_ratio`. The time with transfers fell by 14 to 31% on the four days that were inspected. Those days have exact
+estimates, and most of their copies are caches that were urgent already.

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from layerpool.simulation.hardware import ONE_MACHINE
+from layerpool.simulation.hardware import ONE_MACHINE, SEPARATE_MACHINES
 from layerpool.simulation.pool import SimulatedPool
 from layerpool.simulation.run import start_run
 from layerpool.simulation.size_only import SizeOnlyModel
@@ -22,10 +22,10 @@ SHORT_LOAD = replace(LOAD, prompt_tokens=LengthDistribution(100, 0.5, 400), conc
 PORT_BYTES_PER_S = 125e6 / ONE_MACHINE.scale
 
 
-def get_estimate_ratios(run):
+def get_estimate_ratios(run, port_bytes_per_s=PORT_BYTES_PER_S):
     """Return each worker's estimate over the full rate of a port."""
     return {
-        name: machine.node._port._link_monitor.bytes_per_s / PORT_BYTES_PER_S
+        name: machine.node._port._link_monitor.bytes_per_s / port_bytes_per_s
         for name, machine in run.pool.workers.items()
     }
 
@@ -58,6 +58,14 @@ def test_a_cpu_quota_lowers_no_estimate(run, quota_s):
     for time_s in range(1, 25):
         run.advance_to(time_s)
         assert min(get_estimate_ratios(run).values()) > 0.5
+
+
+def test_estimates_are_near_the_rate_of_a_port_that_one_burst_cannot_fill():
+    scenario = create_scenario(NODES, SMALL_MODEL, SHORT_LOAD)
+    with start_run(scenario, SEPARATE_MACHINES, PoolOptions(), RunOptions(False, 2, 2)) as run:
+        run.advance_to(40)
+        ratios = get_estimate_ratios(run, 125e6).values()
+    assert 0.75 < min(ratios) <= max(ratios) < 1.15
 
 
 def measure_cold_start(scenario):

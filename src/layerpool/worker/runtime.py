@@ -120,9 +120,8 @@ class WorkerRuntime:
         tasks.start_task(self.loader.load_layers_forever())
         tasks.start_task(self._maintain_memory())
         tasks.start_task(self._link_monitor.check_forever(self._get_peers))
-        tasks.start_task(
-            self._link_monitor.probe_forever(self._get_peers, self._prefers_rare_probes)
-        )
+        for measure in (self._link_monitor.probe_forever, self._link_monitor.test_port_forever):
+            tasks.start_task(measure(self._get_peers, self._prefers_rare_probes))
 
     @property
     def is_busy(self) -> bool:

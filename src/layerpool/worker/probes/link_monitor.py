@@ -24,6 +24,7 @@ from layerpool.worker.probes.link import (
     measure_link,
     request_download,
 )
+from layerpool.worker.probes.transfer import measure_sustained_rate
 
 PROBE_INTERVAL_S = 6.0
 RARE_PROBE_INTERVAL_S = 60.0
@@ -38,6 +39,12 @@ FULL_LINK_SHARE = 0.7
 BUSY_DOWNLOAD_S = 0.024  # by the estimate; a probe follows if it takes BUSY_RATIO of that
 TRAFFIC_INTERVAL_S = 2.0
 TRAFFIC_SAMPLE_COUNT = 3  # their mean counts, since a large frame is counted at once
+
+# A probe's burst includes the processing at both ends and any jitter, so it can show half the rate.
+PORT_TEST_INTERVAL_S = 180.0
+MIN_PORT_TEST_INTERVAL_S = 12.0
+RETEST_RATIO = 1.3  # after a test has raised the estimate, or the probes have fallen, by this much
+PORT_TEST_PEER_COUNT = 2
 
 CHECK_TIMEOUT_S = 0.4
 CHECK_ROUND_TRIP_COUNT = 10  # add to that timeout: handshakes, and the growth of TCP's window
@@ -77,6 +84,8 @@ class LinkMonitor:
         self._link = endpoint.link
         self._round_trips_s: deque[float] = deque(maxlen=5)
         self._samples: deque[LinkSample] = deque(maxlen=SAMPLE_COUNT)
+        self._sustained_rate = 0.0  # of the last port test, unless the estimate has fallen since
+        self._fall_count = 0
         self._confirmation_count = 0
         self._fast_peer: Address | None = None  # the last one that confirmed the estimate
         self._has_fallen = asyncio.Event()  # by a check; a probe in progress is then outdated
@@ -87,7 +96,11 @@ class LinkMonitor:
     @property
     def bytes_per_s(self) -> float:
         """The link's capacity: at least what it has just carried; 0 before the first probe."""
-        rate = max(self._probed_rate, self._carried_rate) if self._samples else 0.0
+        rate = (
+            max(self._probed_rate, self._carried_rate, self._sustained_rate)
+            if self._samples
+            else 0.0
+        )
         return min(rate, self._link.egress_cap.bytes_per_s)
 
     @property
@@ -127,6 +140,29 @@ class LinkMonitor:
                 last_probe_s = get_time_s()
                 await self.probe_peers(get_peers())
 
+    async def test_port_forever(
+        self, get_peers: Callable[[], list[Address]], prefers_rare_probes: Callable[[], bool]
+    ) -> None:
+        due_s, tested_probed_rate = -math.inf, 0.0
+        while True:
+            await asyncio.sleep(MIN_PORT_TEST_INTERVAL_S * get_random().uniform(0.5, 1.5))
+            is_due = get_time_s() > due_s or RETEST_RATIO * self._probed_rate < tested_probed_rate
+            if not (is_due and self._samples and get_peers()) or prefers_rare_probes():
+                continue
+            peers = self._select_peers(get_peers(), PORT_TEST_PEER_COUNT, fast_index=0)
+            estimate, fall_count = self.bytes_per_s, self._fall_count
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                rate = await measure_sustained_rate(self._endpoint, peers, estimate)
+                if self._fall_count == fall_count:
+                    self._sustained_rate, tested_probed_rate = rate, self._probed_rate
+                    due_s = get_time_s() + PORT_TEST_INTERVAL_S * (rate < RETEST_RATIO * estimate)
+                    self._publish_rates()
+
+    def _discard_measurements(self) -> None:
+        self._samples.clear()
+        self._sustained_rate = 0.0
+        self._fall_count += 1
+
     async def check_forever(self, get_peers: Callable[[], list[Address]]) -> None:
         """While frames stay late, the traffic between two checks can replace the second one."""
         while True:
@@ -165,7 +201,7 @@ class LinkMonitor:
         if (is_slowdown and await _is_loop_stalling()) or self._has_fallen.is_set():
             return
         if is_slowdown:
-            self._samples.clear()
+            self._discard_measurements()
         if previous and sample.transfer_s == previous.transfer_s:
             self._confirmation_count += 1
         else:
@@ -225,7 +261,7 @@ class LinkMonitor:
         if self._link.received_bytes == start[1]:  # an outage of the link, or of all peers
             return
         rate = max(best.size_bytes / min(durations_s), carried_rate)
-        self._samples.clear()
+        self._discard_measurements()
         size_bytes = get_download_bytes(rate, best.transfer_s)
         self._samples.append(LinkSample(rate, best.round_trip_s, size_bytes, size_bytes / rate))
         self._counters.clear()
