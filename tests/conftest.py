@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 
 import pytest
 
@@ -22,6 +23,9 @@ TINY_MODEL = ModelTable(
     context_cost_ms=0.0,
 )
 WORKER_MEMORY_BYTES = 400_000_000
+
+# Parallel tests fill the cores, and a worker would take them for its user's programs.
+os.environ.setdefault("LAYERPOOL_YIELD_CPU", "false")
 
 
 @pytest.fixture(scope="session")

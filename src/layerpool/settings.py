@@ -82,3 +82,4 @@ class WorkerLimits:
     pause_timeout_s: float = DEFAULT_PAUSE_TIMEOUT_S  # then stop computing, even with layers left
     pause_end_unix_time_s: float | None = None  # of the schedule's pause, unless the owner's lasts
     network_bytes_per_s: float = math.inf  # in each direction
+    is_yielding: bool = False  # other programs want the CPU

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,7 @@ class BackgroundLoad:
         self, urls, api_key, model_path, stream_count=3, retry_refusals=False, prompt_length=3
     ):
         self.token_count = 0
+        self._max_gap_s = 0.0
         self._retry_refusals = retry_refusals
         self._client_arguments = (urls, api_key)
         self._model_path = model_path
@@ -44,6 +46,11 @@ class BackgroundLoad:
             self._future.result(timeout=120)
             mismatch_indexes = verify_streams(self._model_path, self._streams, 1)
             assert mismatch_indexes == [None] * len(self._streams)
+
+    def pop_max_gap_s(self):
+        """Return the longest time between two tokens of a stream since the last call."""
+        max_gap_s, self._max_gap_s = self._max_gap_s, 0.0
+        return max_gap_s
 
     def wait_for_tokens(self):
         expected_count = self.token_count + 10 * self._stream_count
@@ -83,13 +90,15 @@ class BackgroundLoad:
             "temperature": 1.0,
             "ignore_eos": True,
         }
-        token_ids = []
+        token_ids, token_s = [], math.inf
         async for chunk in client.stream_completion(request | {"return_token_ids": True}):
             (choice,) = chunk["choices"]
             if choice.get("token_ids"):
                 assert choice["token_index"] == len(token_ids)
                 token_ids += choice["token_ids"]
                 self.token_count += 1
+                previous_s, token_s = token_s, time.monotonic()
+                self._max_gap_s = max(self._max_gap_s, token_s - previous_s)
         assert len(token_ids) == MAX_TOKENS
         self._streams.append(request | {"token_ids": token_ids})
 

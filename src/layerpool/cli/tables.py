@@ -67,6 +67,7 @@ def _format_state(node: NodeStatus) -> str:
         text += time.strftime(" since %b %d %H:%M", time.localtime(node.last_seen_unix_time_s))
     if node.drain_reasons:
         text += f" ({', '.join(DRAIN_REASON_TEXTS[reason] for reason in node.drain_reasons)})"
+    text += ", yielding" * node.is_yielding
     return text + ", slow" * node.is_degraded + ", blocked" * node.is_drain_blocked
 
 

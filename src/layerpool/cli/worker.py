@@ -81,6 +81,15 @@ def run_worker(
     nice: Annotated[
         int | None, typer.Option(help="Niceness, 0 (normal priority) to 19.", show_default="10")
     ] = None,
+    yield_cpu: Annotated[
+        bool | None,
+        typer.Option(
+            "--yield-cpu/--no-yield-cpu",
+            envvar="LAYERPOOL_YIELD_CPU",
+            help="Hand layers over while other programs want the CPU.",
+            show_default="on",
+        ),
+    ] = None,
     pause_while_in_use: Annotated[
         bool | None,
         typer.Option(

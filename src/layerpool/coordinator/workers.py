@@ -153,7 +153,7 @@ class WorkerRegistry:
         coordinators: list[tuple[str, Address]],
     ) -> WeightSources:
         """`switch` is the recipient's. `coordinators` are those that have the layer's file."""
-        peers, origins = [], list(coordinators)
+        peers, origins, degraded_nodes = [], list(coordinators), set(degraded_nodes)
         for name, session in self.sessions.items():
             if session.registration.is_origin and session.is_responsive:
                 origins.append((name, session.registration.address))
@@ -163,6 +163,8 @@ class WorkerRegistry:
                 and session.is_responsive
             ):
                 peers.append((name, session.registration.address))
+                if report.is_yielding:
+                    degraded_nodes.add(name)
         get_random().shuffle(peers)
         origins.sort()  # all recipients of a layer ask the same one first, which admits one
         first_index = layer % max(len(origins), 1)

@@ -3,6 +3,7 @@
 Each call reads them again, since an administrator can change a limit or move the process.
 """
 
+import functools
 import math
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
@@ -27,14 +28,21 @@ def _read_text(path: Path) -> str:
 
 def _list_cgroup_directories(controller: str) -> list[Path]:
     """Return the directory of this process's cgroup, then those of its visible ancestors."""
+    membership = _read_text(PROCESS_DIRECTORY / "cgroup")
+    return _find_cgroup_directories(controller, membership, PROCESS_DIRECTORY / "mountinfo")
+
+
+@functools.lru_cache(maxsize=4)
+def _find_cgroup_directories(controller: str, membership: str, mounts_path: Path) -> list[Path]:
+    """Cached, since the list of mounts costs an idle worker more than all its other polling."""
     paths = {}  # by controller; version 2 has the empty name
-    for line in _read_text(PROCESS_DIRECTORY / "cgroup").splitlines():
+    for line in membership.splitlines():
         _, controllers, path_text = line.split(":", 2)
         paths.update(dict.fromkeys(controllers.split(","), PurePosixPath(path_text)))
     if (path := paths.get(controller, paths.get(""))) is None:
         return []
     directories: list[Path] = []
-    for line in _read_text(PROCESS_DIRECTORY / "mountinfo").splitlines():
+    for line in _read_text(mounts_path).splitlines():
         if " - cgroup" not in line:
             continue
         fields = line.split(" ")
@@ -49,8 +57,8 @@ def _list_cgroup_directories(controller: str) -> list[Path]:
     return list(dict.fromkeys(directories))
 
 
-def _read_memory_statistics(directory: Path) -> dict[str, int]:
-    lines = _read_text(directory / "memory.stat").splitlines()
+def _read_statistics(path: Path) -> dict[str, int]:
+    lines = _read_text(path).splitlines()
     return {key: int(value) for key, value in map(str.split, lines)}
 
 
@@ -62,12 +70,18 @@ def list_memory_limits(machine_bytes: int) -> list[MemoryLimit]:
         texts = (_read_text(directory / name).strip() for name in file_names)
         limit_bytes = min((int(text) for text in texts if text.isdecimal()), default=machine_bytes)
         if index == 0 or limit_bytes < machine_bytes:
-            statistics = _read_memory_statistics(directory)
+            statistics = _read_statistics(directory / "memory.stat")
             # Version 1 also reports the limits of the ancestors that a container does not see.
             limit_bytes = min(limit_bytes, statistics.get("hierarchical_memory_limit", limit_bytes))
             keys = ("anon", "shmem") if "anon" in statistics else ("total_rss", "total_shmem")
             limits.append(MemoryLimit(limit_bytes, sum(statistics.get(key, 0) for key in keys)))
     return [limit for limit in limits if limit.limit_bytes < machine_bytes]
+
+
+def count_throttled_periods() -> int:
+    """Return how often a CPU quota has stopped this process's cgroups."""
+    paths = (directory / "cpu.stat" for directory in _list_cgroup_directories("cpu"))
+    return sum(_read_statistics(path).get("nr_throttled", 0) for path in paths)
 
 
 def read_cpu_quota() -> float:

@@ -77,6 +77,7 @@ class WorkerConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     network_mbit_s: MegabitsPerSecond | None = None
     threads: Annotated[int, msgspec.Meta(ge=1, le=1024)] | None = None
     nice: Annotated[int, msgspec.Meta(ge=0, le=19)] = 10
+    yield_cpu: bool = True
     # Gains: whoever works at the desktop has all of its CPU, memory and network. Off because an
     # office's pool would have no worker by day. Turn it on where the pool serves only the night, or
     # for a user who notices the worker. See journal/yielding.md.

@@ -1,10 +1,11 @@
 """The limits in force, from the desktop's and the pool's settings and from the desktop's use."""
 
 import asyncio
+import dataclasses
 import logging
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import datetime
 from pathlib import Path
 
@@ -17,6 +18,7 @@ from layerpool.desktop.config import (
     get_configured_caps,
     get_reserved_memory_bytes,
 )
+from layerpool.desktop.cpu_pressure import CPU_SAMPLE_INTERVAL_S, CpuMonitor
 from layerpool.desktop.memory_pressure import (
     UNLIMITED_BYTES,
     MemoryCeiling,
@@ -27,7 +29,7 @@ from layerpool.desktop.operating_system import get_local_time
 from layerpool.desktop.overrides import Overrides, read_or_recover_overrides, read_overrides
 from layerpool.desktop.pool_limits import PoolLimits, decode_pool_limits
 from layerpool.desktop.schedule import ScheduleWindow, compute_pause_end_s
-from layerpool.desktop.user_activity import ActivityMonitor
+from layerpool.desktop.user_activity import ACTIVITY_POLL_INTERVAL_S, ActivityMonitor
 from layerpool.errors import LayerpoolError
 from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S, PauseReason, WorkerLimits
 
@@ -98,7 +100,14 @@ def format_limits(limits: WorkerLimits) -> str:
         f"disk {limits.disk_bytes / BYTES_PER_GB:.2f} GB, CPU fraction {limits.cpu_fraction:g}"
         + (f", network {network_mbit_s:g} Mb/s" if network_mbit_s < math.inf else "")
         + (f", paused ({limits.pause_reason})" if limits.is_paused else "")
+        + (", yielding to other programs" if limits.is_yielding else "")
     )
+
+
+async def _repeat_in_thread(function: Callable[[], None], interval_s: float) -> None:
+    while True:
+        await asyncio.sleep(interval_s)
+        await asyncio.to_thread(function)
 
 
 class LimitSampler:
@@ -115,6 +124,7 @@ class LimitSampler:
         self._is_overrides_file_valid = True
         self._refresh_task: asyncio.Task[None] | None = None
         self._pool_limits = NO_POOL_LIMITS
+        self._cpu = CpuMonitor()
         self._activity = ActivityMonitor(config.idle_timeout_s)
         if config.pause_while_in_use:
             self._activity.refresh_state()
@@ -129,8 +139,12 @@ class LimitSampler:
 
     async def monitor_desktop(self) -> None:
         """Keep the inputs current that are slow to read."""
-        if self._config.pause_while_in_use:
-            await self._activity.refresh_forever()
+        async with asyncio.TaskGroup() as tasks:
+            if self._config.yield_cpu and self._config.origin is None:
+                tasks.create_task(_repeat_in_thread(self._cpu.record_sample, CPU_SAMPLE_INTERVAL_S))
+            if self._config.pause_while_in_use:
+                refresh_state = self._activity.refresh_state
+                tasks.create_task(_repeat_in_thread(refresh_state, ACTIVITY_POLL_INTERVAL_S))
 
     def sample_limits(self) -> WorkerLimits:
         """Blocks while the disk hangs."""
@@ -149,7 +163,8 @@ class LimitSampler:
         allocatable_bytes = measure_allocatable_bytes(self._process, self._reserved_bytes)
         cap_bytes, now_s = self._compute_limits(UNLIMITED_BYTES).memory_bytes, time.monotonic()
         self._ceiling = update_ceiling(self._ceiling, allocatable_bytes, now_s, cap_bytes)
-        return self._compute_limits(self._ceiling.ceiling_bytes)
+        limits = self._compute_limits(self._ceiling.ceiling_bytes)
+        return dataclasses.replace(limits, is_yielding=self._cpu.state.is_yielding)
 
     def _compute_limits(self, memory_ceiling_bytes: int) -> WorkerLimits:
         return compute_limits(

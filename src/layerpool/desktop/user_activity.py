@@ -1,6 +1,5 @@
 """The time since someone last used this desktop, by the system's idle state."""
 
-import asyncio
 import ctypes
 import logging
 import math
@@ -11,7 +10,7 @@ import time
 
 from layerpool.errors import LayerpoolError
 
-POLL_INTERVAL_S = 3.0
+ACTIVITY_POLL_INTERVAL_S = 3.0
 COMMAND_TIMEOUT_S = 10.0
 _SESSION_PROPERTIES = ("Class", "Type", "IdleHint", "IdleSinceHint")
 
@@ -35,11 +34,6 @@ class ActivityMonitor:
             if str(error) != self._logged_error:
                 logger.warning("pause_while_in_use pauses the worker, since %s", error)
             self._logged_error = str(error)
-
-    async def refresh_forever(self) -> None:
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            await asyncio.to_thread(self.refresh_state)
 
 
 def measure_idle_time_s() -> float:

@@ -163,10 +163,16 @@ class PipelineController:
     def set_leaving_members(
         self, drained_names: set[str], reassigned_names: Collection[str]
     ) -> None:
-        """`reassigned_names` go to another pipeline. Owners that keep failing leave too."""
+        """`reassigned_names` go to another pipeline. Failing and spared members leave too."""
         self.members.drained_names = drained_names
         unreliable_names = self.members.get_unreliable_names()
-        self.views.leaving_nodes = drained_names.union(reassigned_names, unreliable_names)
+        names = drained_names.union(reassigned_names, unreliable_names)
+        staying = [
+            member
+            for name, member in self.members.connected.items()
+            if name not in names and not member.report.is_paused and self.members.is_healthy(member)
+        ]
+        self.views.leaving_nodes = names | self.placement.update_spared_names(staying)
 
     def set_members(self, now_s: float, layout_version: int, names: Collection[str]) -> None:
         # A former member gets the previous version, which cannot outrank its new pipeline's.

@@ -8,6 +8,7 @@ from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.leader.slowdowns import SlowdownMonitor
 from layerpool.leader.views import ViewTable
+from layerpool.leader.yielding import Contribution, select_spared_names
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.cut_links import Link
 from layerpool.planner.interface import Decision, PipelineView, Routes
@@ -32,6 +33,7 @@ class PlannerAdapter:
         self.is_rebalancing_enabled = True
         self.capacity_tokens_per_s = 0.0  # of the last plan that ran
         self.slowdowns = SlowdownMonitor(self.planner)
+        self._spared_names: set[str] = set()
         self._manifest = manifest
         self._scheduler = scheduler
         self._epochs = epochs
@@ -72,6 +74,27 @@ class PlannerAdapter:
         }
         token_count = self._manifest.min_context_tokens
         return can_serve_during_drains(self._manifest, memory_bytes, drained_layers, token_count)
+
+    def update_spared_names(self, members: Collection[Member]) -> set[str]:
+        """Return the yielding ones of `members` that leave. While rebalancing is off, none does."""
+        contributions = {}
+        if self.is_rebalancing_enabled and any(member.report.is_yielding for member in members):
+            speeds = self.planner.get_speeds()
+            contributions = {
+                member.name: Contribution(
+                    member.report.usable_memory_bytes,
+                    speeds[member.name],
+                    self.planner.get_slowdown(member.name),
+                    member.report.is_yielding,
+                )
+                for member in members
+                if member.name in speeds
+            }
+        token_count = self._scheduler.demand.desired_token_count
+        self._spared_names = select_spared_names(
+            self._manifest, contributions, self._spared_names, token_count
+        )
+        return self._spared_names
 
     def list_idle_links(self, healthy: dict[str, Member]) -> set[Link]:
         """Return the links of the copies of cache that a move waits for without any progress."""

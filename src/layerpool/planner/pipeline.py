@@ -125,6 +125,9 @@ class PipelinePlanner:
         fastest_s = min((estimate.layer_s for estimate in estimates.values()), default=0.0)
         return {node: fastest_s / estimate.layer_s for node, estimate in estimates.items()}
 
+    def get_slowdown(self, node: str) -> float:
+        return self._estimator.nodes[node].slowdown
+
     def is_degraded(self, node: str) -> bool:
         return node in self._estimator.nodes and self._estimator.nodes[node].is_degraded
 

@@ -410,6 +410,7 @@ class WorkerReport(Message, frozen=True):
     received_bytes_per_s: dict[str, float] = msgspec.field(default_factory=dict)
     network_cap_bytes_per_s: float = math.inf
     pause_end_delay_s: float | None = None  # until its scheduled pause ends
+    is_yielding: bool = False  # other programs want its CPU, so it leaves if it can be spared
 
     @property
     def has_hung_job(self) -> bool:

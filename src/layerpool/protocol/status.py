@@ -129,6 +129,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     clone_hosts: list[str] = []  # of refused workers that have its credentials
     version: str = ""  # of layerpool, at its last connection; empty: unknown
     pause_end_unix_time_s: float | None = None  # of its scheduled pause, while it is connected
+    is_yielding: bool = False  # other programs want its CPU; it keeps only what the pool needs
 
 
 class PipelineLoad(msgspec.Struct, frozen=True, kw_only=True):

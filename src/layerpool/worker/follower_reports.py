@@ -42,5 +42,6 @@ def _summarize_report(report: Message) -> object:
         bool(report.owned_layers),
         report.is_paused and (report.pause_reason, report.pause_end_delay_s is None),
         report.is_stopped,
+        report.is_yielding,
         report.error,
     )

@@ -130,7 +130,7 @@ class WorkerRuntime:
     def set_limits(self, limits: WorkerLimits) -> None:
         self._memory.limit_bytes = limits.memory_bytes
         self._disk.limit_bytes = limits.disk_bytes
-        self.loader.is_paused = limits.is_paused
+        self.loader.is_paused = limits.is_paused or limits.is_yielding
         self.executor.cpu_fraction = limits.cpu_fraction
         is_resumed = limits.pause_reason == "schedule" != self._limits.pause_reason
         if is_resumed or not limits.is_paused:
@@ -190,6 +190,7 @@ class WorkerRuntime:
             round_trip_s=self._endpoint.link.round_trip_s,
             disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
+            is_yielding=self._limits.is_yielding,
             pause_end_delay_s=pause_end_s and pause_end_s - get_unix_time_s(),
             network_cap_bytes_per_s=self._limits.network_bytes_per_s,
             is_stopped=get_time_s() >= self._stop_s,

@@ -392,7 +392,8 @@ class Worker:
         elif isinstance(message, Release):
             self._get_runtime().node.release_holdings(message.layout_version)
         elif isinstance(message, ProbeRequest):
-            self._get_runtime().executor.start_probe()
+            if self.owns_layers or not self._limits.is_yielding:
+                self._get_runtime().executor.start_probe()
         elif isinstance(message, ModelProbeRequest):
             self._get_runtime().start_model_probe(message, self._thread_count, connection.send)
         elif isinstance(message, PeerTestRequest):
