@@ -24,6 +24,7 @@ from layerpool.transport.connection import (
     TcpInfo,
 )
 from layerpool.transport.frames import Buffer
+from layerpool.transport.secure_transport import SecureTransport
 
 SOCKET_BUFFER_BYTES = 2 * 2**20
 DEFAULT_HIGH_WATER_BYTES = 512 * 2**10
@@ -247,8 +248,8 @@ class Transport(asyncio.Transport):
         return TCP_INFO_PREFIX.pack(*info)
 
     def start_protocol(self, protocol: Any) -> None:
-        self._protocol = protocol
-        protocol.connection_made(self)
+        self._protocol = protocol.reader if isinstance(protocol, SecureTransport) else protocol
+        self._protocol.connection_made(self)
 
     def is_closing(self) -> bool:
         return self._is_closing

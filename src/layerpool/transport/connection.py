@@ -243,6 +243,7 @@ class Connection:
         if self._has_frozen:
             self._silent_interval_count = MAX_SILENT_INTERVAL_COUNT // 2
         self._reader.has_received = False
+        self._reader.set_low_water(1)  # so that a large frame on a slow link counts as activity
         if self.is_closed or self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
             self.close()
             return

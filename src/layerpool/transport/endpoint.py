@@ -17,8 +17,8 @@ from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.frame_reader import FrameReader
 from layerpool.transport.link import Link
+from layerpool.transport.secure_transport import HANDSHAKE_TIMEOUT_S, SecureTransport
 
-HANDSHAKE_TIMEOUT_S = 5.0
 LISTEN_BACKLOG = 1024
 
 Handler = Callable[[Connection], Awaitable[None]]
@@ -119,21 +119,26 @@ class Endpoint:
                 connection.close()
 
     async def _create_transport(self, address: Address) -> tuple[asyncio.Transport, FrameReader]:
+        reader, context = FrameReader(), self._credentials.client_context
         try:
-            return await asyncio.get_running_loop().create_connection(
-                FrameReader, *address, ssl=self._credentials.client_context
+            tcp_transport, _ = await asyncio.get_running_loop().create_connection(
+                lambda: SecureTransport(reader, context, is_server=False), *address
             )
         except UnicodeError as error:
             raise OSError(f"{address.host!r} is not a host name") from error
+        try:
+            return await reader.wait_for_transport(), reader
+        except BaseException:
+            tcp_transport.abort()
+            raise
 
     async def _create_server(
         self, create_reader: Callable[[], FrameReader], address: Address
     ) -> asyncio.Server:
+        context = self._credentials.server_context
         return await asyncio.get_running_loop().create_server(
-            create_reader,
+            lambda: SecureTransport(create_reader(), context, is_server=True),
             *address,
-            ssl=self._credentials.server_context,
-            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
             backlog=LISTEN_BACKLOG,
         )
 
