@@ -55,7 +55,38 @@ A likely cause of the two handoffs' length, not traced: the synthetic kernel sta
 
 After a throttle, the victim's loop still took 0.11 cores, against 0.12 before. It received 2 MB/s of pushes for the layers that it had given up.
 
-## The simulator was not refitted
+## The simulator's cost of a frame was not refitted
 
 The time for each sent frame fell by 4%, which is within the noise, so the simulator's cost of a frame stands, and it gains from the fewer frames by itself.
 On the overloaded host, real loops took about twice the simulator's time for their frames. A refit needs a quiet machine.
+
+## Whole frames under their own keys
+
+`perf` sees native frames without pausing the process. At real sizes, with about 20 MB/s each way, a worker's event loop took 0.29 cores: 30% in Python, 28% in the kernel, 18% in OpenSSL, 14% in libc (mostly copies) and 4% in uvloop.
+It read its sockets 375 times a second, for about 50 frames.
+
+| Bound or option | Nanoseconds a byte, at one end |
+| --- | --- |
+| AES-256-GCM alone, with the OpenSSL that `cryptography` bundles | 0.11 |
+| Plain TCP (the table above) | about 0.5 |
+| Python's TLS: records of 16 KiB, each through two memory buffers and with a release of the GIL | 1.2 to send, 1.5 to receive |
+| Kernel TLS | Not in this kernel, nor in Python 3.11 or on Windows |
+| TLS 1.3 records, written by our own code | Not built: Python exposes the session's secrets only through a key log file |
+| One AES-GCM call on the joined frame | 2.4 to send: two fresh buffers, whose pages glibc returned after each frame |
+| **A streaming encryptor for large frames, and one read of each** | **0.6 to send, 0.7 to receive** |
+
+So TLS still authenticates both ends, and each then sends a random key through it. The nonce is the frame's index, and the key is replaced every 64 GiB. The client's first frame stays a TLS record: release 0.4.0 and this code
+refuse each other with their versions, in both directions. With no TLS buffer in between, the reader knows how many bytes a frame lacks, so `SO_RCVLOWAT` is exact, and one wake-up replaces about ten.
+
+Milliseconds of thread time for one frame every 25 ms, on loopback at 120 MB/s; the sender's include its timer. Three alternated runs, of which these are the medians.
+
+| Frame | TLS: send, receive | Now |
+| --- | --- | --- |
+| 2 KB | 0.39, 0.31 | 0.37, 0.31. A streaming encryptor for these took 0.53 to send. |
+| 330 KB | 0.80, 1.00 | 0.75, 0.69 |
+| 2 MB | 2.7, 3.3 | 1.7, 1.7 |
+
+Three workers under `bench --scale 1`, with 12 layers and 56 streams. The CPU time beside the layers was 0.28 cores a worker before (one run), and 0.20 and 0.16 with the joined frames (two runs). Hops took 11% of the token gap before, and 8% and 5% then.
+The host's load varied, so part of that is noise: relative to the interpreter's own time, the loop fell by 31%. The simulator's cost of a byte was halved to match, and that of a frame stands.
+
+What remains is 43% in the interpreter, with no function above a tenth of it, and 22% in the kernel. A frame of 2 KB costs 0.3 ms because the loop wakes with cold caches.

@@ -94,10 +94,11 @@ async def test_a_large_frame_on_a_slow_link_counts_as_activity(relay, monkeypatc
 def test_both_ends_replace_the_key_after_the_same_frame(monkeypatch):
     monkeypatch.setattr(frame_cipher, "KEY_UPDATE_BYTES", 100)
     sender, receiver = FrameCipher(bytes(KEY_BYTES)), FrameCipher(bytes(KEY_BYTES))
-    ciphertexts = [sender.encrypt_frame(b"prefix", SECRET) for _ in range(20)]
+    prefix = PREFIX.pack(len(SECRET), 0)
+    ciphertexts = [bytes(sender.encrypt_frame([prefix, SECRET])[PREFIX.size :]) for _ in range(20)]
     assert len(set(ciphertexts)) == 20
     for ciphertext in ciphertexts:
-        receiver.decrypt_frame(b"prefix", ciphertext, body := memoryview(bytearray(len(SECRET))))
+        receiver.decrypt_frame(prefix, ciphertext, body := memoryview(bytearray(len(SECRET))))
         assert body == SECRET
     with pytest.raises(ProtocolError, match="invalid tag"):
-        receiver.decrypt_frame(b"prefix", ciphertexts[0], body)
+        receiver.decrypt_frame(prefix, ciphertexts[0], body)

@@ -17,7 +17,7 @@ BACKOFF_FACTOR = 0.8
 MIN_USED_RATIO = 0.7  # of the rate; a copy that delivers less has another limit, and does not grow
 MAX_BACKOFF_DIVISOR = 3.0
 PACING_FACTOR = 1.15  # so that a chunk has left its source's socket before the next is requested
-PROCESSING_S_PER_BYTE = 3e-9  # at both ends; a chunk in flight spends this time off the link
+PROCESSING_S_PER_BYTE = 1.5e-9  # at both ends; a chunk in flight spends this time off the link
 
 
 class CopyRate:

@@ -3,15 +3,21 @@
 from __future__ import annotations
 
 import hmac
+from collections.abc import Sequence
 
+import numpy as np
 from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers import Cipher
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.ciphers.algorithms import AES
+from cryptography.hazmat.primitives.ciphers.modes import GCM
 
-from layerpool.transport.frames import Buffer, ProtocolError
+from layerpool.transport.frames import PREFIX, Buffer, ProtocolError
 
 KEY_BYTES = 32
 NONCE_BYTES = 12
 TAG_BYTES = 16
+MIN_STREAMED_BYTES = 2**17  # below it, joining a frame's parts is cheaper than an encryptor
 KEY_UPDATE_BYTES = 2**36  # a fifth of the limit for one AES-GCM key in RFC 8446, section 5.5
 
 
@@ -24,10 +30,20 @@ class FrameCipher:
     def __init__(self, key: bytes) -> None:
         self._set_key(key)
 
-    def encrypt_frame(self, prefix: Buffer, body: Buffer) -> bytes:
-        """Return the ciphertext of `body`, followed by the tag."""
-        nonce = self._take_nonce(len(body))
-        return self._algorithm.encrypt(nonce, body, prefix)
+    def encrypt_frame(self, parts: Sequence[Buffer]) -> Buffer:
+        """Return the prefix at the start of `parts[0]`, the ciphertext of the rest, and the tag."""
+        prefix, size_bytes = bytes(parts[0][: PREFIX.size]), sum(map(len, parts))
+        nonce = self._take_nonce(size_bytes - PREFIX.size)
+        if size_bytes < MIN_STREAMED_BYTES:
+            return prefix + self._algorithm.encrypt(nonce, b"".join(parts)[PREFIX.size :], prefix)
+        encryptor = Cipher(AES(self._key), GCM(nonce)).encryptor()
+        encryptor.authenticate_additional_data(prefix)
+        frame, offset = np.empty(size_bytes + TAG_BYTES, np.uint8).data, PREFIX.size
+        for part in (memoryview(parts[0])[offset:], *parts[1:]):
+            offset += encryptor.update_into(part, frame[offset:])
+        encryptor.finalize()
+        frame[: PREFIX.size], frame[offset:] = prefix, encryptor.tag
+        return frame
 
     def decrypt_frame(self, prefix: Buffer, ciphertext: Buffer, body: memoryview) -> None:
         nonce = self._take_nonce(len(body))

@@ -96,20 +96,19 @@ class SecureTransport(asyncio.Transport, asyncio.Protocol):
     # As the reader's transport.
 
     def write(self, data: Buffer) -> None:
+        self.writelines([data])
+
+    def writelines(self, list_of_data: Iterable[Buffer]) -> None:
         if self.is_closing():
             return
         if self._cipher:
-            prefix, body = bytes(data[: PREFIX.size]), memoryview(data)[PREFIX.size :]
-            self._socket.writelines([prefix, self._cipher.encrypt_frame(prefix, body)])
+            self._socket.write(self._cipher.encrypt_frame(list(list_of_data)))
             return
-        self._tls.write(data)
+        self._tls.write(b"".join(list_of_data))
         if self._is_server:
             self._flush_records()
         else:
             self._send_key()
-
-    def writelines(self, list_of_data: Iterable[Buffer]) -> None:
-        self.write(b"".join(list_of_data))
 
     def get_extra_info(self, name: str, default: Any = None) -> Any:
         return self._tls if name == "ssl_object" else self._socket.get_extra_info(name, default)
