@@ -155,3 +155,36 @@ The four changes were not measured separately.
   requests arrive around the slowdown of four of them. A prompt of 4,300 tokens needs about 4.5 s even on the idle route (calculated). Without events, the queue model gives
   1.6 s and 9.2 s. busy-floor.toml was not run.
 - **A throttled decode owner.** On day 1056 it was 99% busy and the others under 45%, until its layers had moved. No microbatch size changes that.
+
+## A larger window
+
+Day 1051 is overloaded, with long prompts and both routes on all desktops. It had lost 8.7 points, and its three busiest desktops were 85% busy beside a queue of 50 requests.
+The window of chunks in flight was 1.15 times the work that fills the route. That suits one bottleneck with even service. Here decodes block each node for a quarter of a second at a time,
+so each of the three needs a queue. Forks of one warm simulated pool, a fixed plan, 60 s each:
+
+| Window, in transits | Work | The three busiest | A long chunk's round trip |
+| --- | --- | --- | --- |
+| 1.15 | 1.00 | 83 to 86% | 12 s |
+| 1.15, without overflow | 0.96 | 81 to 83% | 12 s |
+| **2** | 1.08 | 90 to 91% | 15 s |
+| 4 | 1.09 | 94 to 99% | 20 s |
+
+In the queue model, on 10 days with their logged plans, a window of 2 gains 0.9 ± 0.4 points, and 1.6 gains 0.7 ± 0.2 (two seeds). Faster pacing adds nothing.
+The round trip delays the settling of cutovers, so 4 was not taken.
+
+The window alone raised the median first token by half, because short chunks stopped whenever a long one had been in flight for 15 s.
+
+| Bound on overtaking | Median first token | Kept |
+| --- | --- | --- |
+| 12 s without any long result | 0.95 times | No: short prompts then starved a replay, which got one chunk in 12 s |
+| An age of the window plus 8 s | 1.11 times | No |
+| 10 s of short chunks while one long chunk is in flight | 1.00 times | Yes |
+
+## Which prompts overflow
+
+The decode route took the shortest prompt, and kept it for as long as any overflow lasted. In test_long_replay.py's pool, overflow had 2 tokens/s and the prompt route 60:
+one replay advanced by 330 tokens in 150 s, while three longer ones resumed. The decode route now takes the shortest sequence that ends earlier there, or else the last of the backlog,
+and returns it when the prompt route reaches it and is three times faster.
+
+In the same run, a short chunk that finished one new prompt started the next, although replays were waiting: the order was evaluated after removing the replays, which share no chunk with a prompt.
+Two replays advanced by 150 tokens in 30 s. The last stream now resumes after about 690 s instead of 735 s (simulated, one run each, with different plans).

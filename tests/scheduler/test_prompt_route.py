@@ -29,6 +29,7 @@ class TwoRoutes(Pipeline):
                 lengths = {key: scheduler.admitted[key].handover_length for key in sequence_ids}
                 scheduler.handovers.record_lengths(self.now_s, stage, lengths)
         scheduler.complete_handovers(self.now_s, STAGES)
+        scheduler.update_prompt_lengths(self.now_s)
         batches = super().issue_microbatches()
         self.batches += batches
         return batches
@@ -298,10 +299,10 @@ def test_last_replay_moves_to_the_prompt_route_if_that_can_pull_its_entries(pull
     change_capacity(pipeline.scheduler, prefix_pull_token_s=pull_token_s, prompt_timing=timing)
     replays = [
         pipeline.submit_request(str(length), prompt_length=length, is_resumed=True)
-        for length in (3000, 3100)
+        for length in (2900, 3000)
     ]
     pipeline.run_until(lambda: all(replay.output_token_ids for replay in replays))
-    decoded, chunked = (pipeline.get_positions(replays[0], route) for route in Route)
+    decoded, chunked = (pipeline.get_positions(replays[1], route) for route in Route)
     assert decoded[0] == 0 and bool(chunked) == is_moved
     assert sorted(decoded + chunked)[:3000] == list(range(3000))
 

@@ -35,7 +35,12 @@ class MicrobatchDispatcher:
         if result.is_split:
             scheduler.split_microbatch(result.microbatch_id)
         scheduler.record_result(
-            now_s, result.microbatch_id, result.end_layer, result.token_ids, result.route
+            now_s,
+            result.microbatch_id,
+            result.end_layer,
+            result.token_ids,
+            result.route,
+            result.residence_s,
         )
         if result.logprobs and (batch := scheduler.in_flight.get(result.microbatch_id)):
             self._logprobs.record_logprobs(batch, result.logprobs)
@@ -95,6 +100,7 @@ class MicrobatchDispatcher:
             decode_row_count=batch.decode_row_count,
             expected_gap_s=batch.budget.predicted_gap_s,
             is_short=batch.is_short,
+            residence_s=0.0,
         )
         term.port.send_to_worker(stage.node, microbatch)
 

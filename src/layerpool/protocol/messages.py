@@ -449,6 +449,7 @@ class MicrobatchResult(Message, frozen=True):
     route: Route = Route.DECODE
     logprobs: Sequence[TokenLogprobs] = ()  # for the tokens of the rows that request them
     is_split: bool = False
+    residence_s: float | None = None  # as in `Microbatch`
 
 
 # Along the pipeline.
@@ -509,6 +510,7 @@ class Microbatch(Message, frozen=True):
     is_deferred: bool = False
     sent_s: float = 0.0  # by the clock of the worker that sent it
     is_short: bool = False  # on the prompt route: it has only short prompts
+    residence_s: float | None = None  # its time on workers so far; None after an older worker
 
     @property
     def lane(self) -> Lane:

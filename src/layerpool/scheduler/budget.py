@@ -25,7 +25,7 @@ class Budget:
     predicted_gap_s: float = 0.0
     batch_token_count: float | None = None  # per microbatch; None: batch rows count as any other
     batch_duration_s: float = 0.0  # that those tokens may add to one layer, at any position
-    has_overflow: bool = False  # the decode route also takes what the prompt route accepts
+    overflow_rate: float = 0.0  # tokens a second, of prompts that the prompt route accepts too
     chunk_token_count: float = 0.0  # of long prompts on the prompt route
     prompt_timing: PipelineTiming | None = None  # in the time that the decode route leaves
 
@@ -69,11 +69,8 @@ class BudgetPolicy:
             share = self._limits.compute_batch_share(model, decodes, work, batch_demand.decode)
             total = work.add_tokens(share.token_count, share.position)
             cost = replace(cost, decode_weight=0.0)
-            has_overflow, sizes = (
-                sizes.has_overflow,
-                cost.select_sizes(total, 0 * counts, share.gap_s),
-            )
-            sizes = sizes._replace(has_overflow=has_overflow)
+            total_sizes = cost.select_sizes(total, 0 * counts, share.gap_s)
+            sizes = total_sizes._replace(has_overflow=sizes.has_overflow)
         return _create_budget(timing, sizes, running_count, work, share)
 
     def _create_cost(
@@ -124,7 +121,7 @@ def _create_budget(
         gap_s,
         share.token_count / count if share.token_count else None,
         share.layer_duration_s / count,
-        sizes.has_overflow,
+        prefill_count / gap_s if sizes.has_overflow else 0.0,
         sizes.chunk_token_count,
         sizes.prompt_timing,
     )

@@ -21,9 +21,12 @@ class InFlightTable:
         self.batches: dict[int, IssuedMicrobatch] = {}  # in issue order
         self.next_microbatch_id = 0
         self.awaited_decode_count = 0  # microbatches of the decode route without a result
+        self._short_s = 0.0  # the `bottleneck_s` of all short chunks so far
 
     def add_microbatch(self, batch: IssuedMicrobatch) -> None:
         self.batches[batch.microbatch_id] = batch
+        batch.earlier_short_s = self._short_s
+        self._short_s += batch.bottleneck_s * batch.is_short
         self.next_microbatch_id += 2
         self.awaited_decode_count += batch.route is Route.DECODE
 
@@ -64,10 +67,11 @@ class InFlightTable:
         batches = (b for b in self.batches.values() if b.is_short >= is_short)
         return sum(batch.bottleneck_s for batch in batches if batch.sampled_token_ids is None)
 
-    def get_long_chunk_age_s(self, now_s: float) -> float:
-        """Return the time since the oldest awaited microbatch of `Lane.PROMPT` was issued."""
-        microbatch_id = self.get_oldest_awaited_id(Lane.PROMPT)
-        return 0.0 if microbatch_id is None else now_s - self.batches[microbatch_id].issued_s
+    def get_overtaking_s(self) -> float:
+        """Return the `bottleneck_s` of the short chunks after the oldest awaited long one."""
+        if (microbatch_id := self.get_oldest_awaited_id(Lane.PROMPT)) is None:
+            return 0.0
+        return self._short_s - self.batches[microbatch_id].earlier_short_s
 
     def get_oldest_awaited_id(self, lane: Lane) -> int | None:
         batches = (b for b in self.batches.values() if b.route + b.is_short == lane)

@@ -8,8 +8,8 @@ from layerpool.models.interface import ModelManifest
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.budget import Budget, BudgetPolicy
 from layerpool.scheduler.builder import MicrobatchBuilder
-from layerpool.scheduler.delays import MAX_TRANSIT_S
 from layerpool.scheduler.demand import TierDemand
+from layerpool.scheduler.hops import HopEstimator
 from layerpool.scheduler.in_flight import InFlightTable
 from layerpool.scheduler.load import Load
 from layerpool.scheduler.memory import CacheManager
@@ -20,8 +20,8 @@ from layerpool.scheduler.speculation.speculator import Speculator
 from layerpool.scheduler.table import SequenceTable
 
 PREFILL_PAUSE_S = 1.0
-MAX_OVERTAKEN_S = 2.5 * MAX_TRANSIT_S
-"""No short chunk is issued while a long one has been in flight for longer."""
+MAX_OVERTAKING_S = 10.0
+"""Of the slowest stage's time: what short chunks may take while one long chunk is in flight."""
 MAX_READY_DELAY_S = 0.25
 """A stream that has waited this long for a microbatch gets one beyond the budget's count."""
 MIN_READY_DELAY_RATIO = 1.25
@@ -47,6 +47,7 @@ class MicrobatchIssuer:
         self._cache = cache
         self._in_flight = in_flight
         self._policy = BudgetPolicy()
+        self._hops = HopEstimator()
         self._prompt_policy = prompt_policy
         self._builder = MicrobatchBuilder(
             manifest,
@@ -67,6 +68,7 @@ class MicrobatchIssuer:
         capacity, prompt_policy = self._cache.capacity, self._prompt_policy
         if (timing := capacity.timing) is None:
             return
+        timing = self._hops.correct_timing(timing)
         prompt_policy.prefix_pull_token_s = capacity.prefix_pull_token_s
         prompt_timing = capacity.prompt_timing if self.has_prompt_route else None
         prompt_policy.update_route(now_s, elapsed_s, prompt_timing, load.total, timing)
@@ -107,6 +109,10 @@ class MicrobatchIssuer:
                 duration_s, len(batch.token_ids), batch.attended_token_count
             )
         elif not (batch.is_deferred or batch.drafts) and end_layer == self._layer_count:
+            if batch.residence_s is not None and (timing := self._cache.capacity.timing):
+                self._hops.record_round_trip(
+                    now_s, duration_s, batch.residence_s, len(batch.token_ids), timing
+                )
             # Only in a full pipeline does a round trip equal the predicted gap.
             awaited_count = self._in_flight.awaited_decode_count + 1
             is_saturated = awaited_count >= batch.budget.microbatch_count - 1
@@ -162,7 +168,7 @@ class MicrobatchIssuer:
             or self.is_prompt_route_revoked
             or policy.timing is None
             or not policy.is_chunk_due(now_s, in_flight.get_awaited_prompt_s(is_short), is_short)
-            or (is_short and in_flight.get_long_chunk_age_s(now_s) > MAX_OVERTAKEN_S)
+            or (is_short and in_flight.get_overtaking_s() > MAX_OVERTAKING_S)
             or self._table.queues.handovers.is_congested(now_s)
             or in_flight.is_route_congested(Route.PROMPT)
         ):

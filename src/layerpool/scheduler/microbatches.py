@@ -27,7 +27,9 @@ class IssuedMicrobatch:
     attended_token_count: float = 0.0
     header_bytes: int = 0  # an upper bound, as issued
     bottleneck_s: float = 0.0  # on the prompt route: its predicted time on the slowest stage
+    earlier_short_s: float = 0.0  # the `bottleneck_s` of all short chunks before it
     sampled_token_ids: list[int] | None = None  # None until its result arrives
+    residence_s: float | None = None  # its time on workers, if its result states that
     # By sequence id: the draft tokens of each row that has or follows a draft.
     drafts: dict[int, list[int]] = field(default_factory=dict)
 

@@ -20,7 +20,8 @@ ROUND_TRIP_DECAY_S = 20.0
 PACING_RATIO = 0.85  # of a chunk's predicted time, which may be too high
 ROUND_TRIP_WEIGHT = 0.2
 PACING_LEAD_S = 0.12  # more than the leader's tick interval
-WINDOW_LATENCY_RATIO = 1.15
+WINDOW_LATENCY_RATIO = 2.0
+"""Decodes and short chunks delay a chunk unevenly, so each nearly full stage needs a queue."""
 MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 45.0, 4.0
 """A prompt may slow the running streams if the prompt route would exceed both for it.
 
@@ -55,9 +56,15 @@ class PromptRoutePolicy:
         self._round_trip_s = 0.0  # of recent chunks
         self._is_delayed = False
         self._window_s = 0.0
+        self._transits_s = [0.0, 0.0]  # of one chunk through the idle route, by `is_short`
+        self._token_s = 0.0  # on the slowest stage
         self._busy_until_s = [-math.inf] * 2  # of the slowest stage, by `is_short`
         self._duration_ratio = 1.0  # measured over predicted; at most 1, as queues add to it
         self._suspension_end_s = -math.inf
+
+    def predict_delay_s(self, token_count: int, is_short: bool) -> float:
+        """Return the time until the route has computed `token_count` further tokens."""
+        return self._transits_s[is_short] + token_count * self._token_s
 
     def suspend_route(self, now_s: float) -> None:
         self._suspension_end_s, self.timing = now_s + SUSPENSION_S, None
@@ -100,9 +107,11 @@ class PromptRoutePolicy:
         counts = (chunk[0], max(chunk[0] * short_ratio, count_min_chunk_tokens(timing.cost)))
         self.chunk_durations_s = [timing.cost.predict_duration_s(n, n * position) for n in counts]
         stage_s = predict_bottleneck_s(timing, *chunk)
-        self._window_s = WINDOW_LATENCY_RATIO * timing.predict_cycle_s(1, *chunk)
+        self._transits_s = [timing.predict_cycle_s(1, n, n * position) for n in counts]
+        self._token_s = stage_s / budget.chunk_token_count
+        self._window_s = WINDOW_LATENCY_RATIO * self._transits_s[False]
         self._window_s += max(2 * stage_s, PACING_LEAD_S)
-        queue_s = backlog.prefill_token_count / budget.chunk_token_count * stage_s
+        queue_s = backlog.prefill_token_count * self._token_s
         delay_s = self._round_trip_s + queue_s / OVERTAKEN_QUEUE_RATIO
         self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
 

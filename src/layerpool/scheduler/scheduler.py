@@ -268,9 +268,11 @@ class Scheduler:
         end_layer: int,
         token_ids: list[int],
         route: Route = Route.DECODE,
+        residence_s: float | None = None,
     ) -> None:
         """Ignore a result that is unknown, repeated, incomplete or of another route."""
         if batch := self._in_flight.record_result(microbatch_id, end_layer, token_ids, route):
+            batch.residence_s = residence_s
             self._issuer.record_round_trip(now_s, batch, end_layer)
 
     def complete_handovers(self, now_s: float, stages: tuple[Stage, ...]) -> None:

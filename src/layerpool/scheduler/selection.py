@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from layerpool.protocol.routes import Route
 from layerpool.scheduler.microbatches import IssuedMicrobatch
+from layerpool.scheduler.priority import ServiceClass
 from layerpool.scheduler.prompt_cache import PromptCacheLedger
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
@@ -15,6 +16,8 @@ from layerpool.scheduler.sequences import Sequence
 MAX_OVERTAKING_TOKEN_COUNT = 4096  # in a row
 OVERTAKING_LENGTH_RATIO = 4
 """A prompt this many times shorter than the one in progress gets up to half of the prefill."""
+OVERFLOW_RETURN_RATIO = 3
+"""An overflowed sequence returns when the prompt route reaches it, if that is this much faster."""
 
 
 class Selection(NamedTuple):
@@ -39,21 +42,22 @@ class PrefillSelector:
     def select_sequence(self, batch: IssuedMicrobatch, is_batch: bool | None) -> Selection | None:
         """`is_batch` restricts the selection to one service tier."""
         included = set(batch.sequences)
-        is_prompt_route = batch.route is Route.PROMPT
-        accepts = (
-            self._accepts_on_prompt_route if is_prompt_route else self._accepts_on_decode_route
-        )
-        candidates = [
+        sequences = [
             s
             for s in (*self._queues.prefilling, *self._get_admissible_sequences())
-            if is_batch in (None, s.is_batch) and accepts(s, batch) and s not in included
+            if is_batch in (None, s.is_batch) and s not in included
         ]
-        if not is_prompt_route:
-            return self._select_on_decode_route(batch, candidates) if candidates else None
+        if batch.route is Route.DECODE:
+            return self._select_on_decode_route(sequences, batch.budget.overflow_rate)
+        candidates = [s for s in sequences if self._accepts_on_prompt_route(s)]
         selection = self._select_in_lane(batch.is_short, candidates)
         if selection and not self._prompt_cache.has_capacity_for(selection.sequence):
             # No other sequence starts meanwhile, so that short ones cannot starve a long one.
-            return self._select_in_lane(batch.is_short, [s for s in candidates if s.needs_handover])
+            started = [s for s in candidates if s.needs_handover]
+            selection = self._select_in_lane(batch.is_short, started)
+        # A replay shares no chunk with a prompt, whose way through the last layers it would await.
+        if selection and any(s.is_replay != selection.sequence.is_replay for s in included):
+            return None
         return selection
 
     def record_tokens(self, selection: Selection, token_count: int) -> None:
@@ -61,35 +65,63 @@ class PrefillSelector:
         credit += -token_count if selection.is_overtaking else token_count
         self._overtaking_token_count = min(credit, MAX_OVERTAKING_TOKEN_COUNT)
 
-    def _accepts_on_prompt_route(self, sequence: Sequence, batch: IssuedMicrobatch) -> bool:
-        """A sequence leaves the decode route once its rows there are committed.
-
-        A replay shares no chunk with a prompt, whose way through the last layers it would await.
-        """
-        return (
-            (sequence.needs_handover or sequence.issued_length == sequence.committed_length)
-            and all(other.is_replay == sequence.is_replay for other in batch.sequences[:1])
-            and self._prompt_policy.accepts_sequence(sequence)
-        )
-
-    def _accepts_on_decode_route(self, sequence: Sequence, batch: IssuedMicrobatch) -> bool:
-        return not sequence.needs_handover and (
-            batch.budget.has_overflow or not self._prompt_policy.accepts_sequence(sequence)
+    def _accepts_on_prompt_route(self, sequence: Sequence) -> bool:
+        """A sequence leaves the decode route once its rows there are committed."""
+        is_committed = sequence.issued_length == sequence.committed_length
+        return (sequence.needs_handover or is_committed) and self._prompt_policy.accepts_sequence(
+            sequence
         )
 
     def _select_on_decode_route(
-        self, batch: IssuedMicrobatch, candidates: list[Sequence]
-    ) -> Selection:
+        self, sequences: list[Sequence], overflow_rate: float
+    ) -> Selection | None:
+        candidates, backlog = [], []
+        for sequence in sequences:
+            if self._prompt_policy.accepts_sequence(sequence):
+                backlog.append(sequence)
+            elif not sequence.needs_handover:
+                candidates.append(sequence)
+        if overflow_rate and (overflow := self._select_overflow(backlog, overflow_rate)):
+            candidates.append(overflow)
+        if not candidates:
+            return None
         first = min(candidates, key=lambda s: s.prefill_priority)
         shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
-        if batch.budget.has_overflow and self._prompt_policy.accepts_sequence(first):
-            return Selection(shortest)  # a long prompt would be slow here
         if (
             shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
             and self._overtaking_token_count > 0
         ):
             return Selection(shortest, is_overtaking=True)
         return Selection(first)
+
+    def _select_overflow(self, backlog: list[Sequence], rate: float) -> Sequence | None:
+        """Return the sequence of the prompt route's `backlog` to compute at `rate` instead.
+
+        That is the one in progress, or else the shortest that ends earlier so, or else the last.
+        """
+        policy = self._prompt_policy
+        lanes = {sequence: policy.is_short_prompt(sequence) for sequence in backlog}
+        backlog.sort(key=lambda s: (s.priority.service_class, not lanes[s], s.prefill_priority))
+        ranks: dict[Sequence, tuple[ServiceClass, bool, bool, int]] = {}
+        token_count, is_next = 0, True  # on the prompt route
+        for index, sequence in enumerate(backlog):
+            token_count += sequence.unissued_count
+            if sequence.needs_handover:
+                continue
+            is_started = sequence.issued_length > sequence.prefix_length
+            max_count = rate * policy.predict_delay_s(token_count, lanes[sequence])
+            max_count *= OVERFLOW_RETURN_RATIO if is_started else 1
+            is_slower = sequence.unissued_count > max_count
+            if not (is_slower and is_next):
+                order = -index if is_slower else sequence.unissued_count
+                ranks[sequence] = (
+                    sequence.priority.service_class,
+                    not is_started,
+                    is_slower,
+                    order,
+                )
+            is_next = False
+        return min(ranks, key=ranks.__getitem__, default=None)
 
     def _select_in_lane(self, is_short: bool, candidates: list[Sequence]) -> Selection | None:
         """A prompt that has started continues, since the first one may wait for its cache."""

@@ -572,6 +572,7 @@ class WorkerNode:
                 route,
                 logprobs,
                 job.microbatch.is_split,
+                job.microbatch.residence_s,
             )
             self._port.send_to_leader(result)
             return

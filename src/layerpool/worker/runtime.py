@@ -36,6 +36,7 @@ from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.probes.link_monitor import LinkMonitor
 from layerpool.worker.probes.model import run_model_probe
+from layerpool.worker.residence import record_arrival, record_departure
 from layerpool.worker.time_use import TimeUse
 from layerpool.worker.weights.disk import WeightDisk
 from layerpool.worker.weights.files import WeightFiles
@@ -234,19 +235,20 @@ class WorkerRuntime:
         try:
             while True:
                 microbatch, payload = await receiver.receive_microbatch()
-                self.node.handle_microbatch(microbatch, payload)
+                self.node.handle_microbatch(record_arrival(microbatch), payload)
                 self._endpoint.link.ingress.record_bytes(TrafficClass.ACTIVATIONS, len(payload))
                 self._follower.record_activations(len(payload))
         finally:
             self._receivers.remove(receiver)
 
     def send_to_leader(self, message: Message) -> None:
-        self._send_to_leader(message)
+        self._send_to_leader(record_departure(message))
 
     def send_microbatch(self, node: str, microbatch: Microbatch, activations: ByteArray) -> None:
         if node in self._get_addresses():
             self._activation_bytes += activations.size
-            self._get_link(node, microbatch.route).send_microbatch(microbatch, activations)
+            link = self._get_link(node, microbatch.route)
+            link.send_microbatch(record_departure(microbatch), activations)
             self._endpoint.link.egress.record_bytes(TrafficClass.ACTIVATIONS, activations.size)
 
     def start_job(self, job: Job) -> None:

@@ -55,6 +55,7 @@ from layerpool.worker.links import CHANNELS
 from layerpool.worker.node import LeaderMessage
 from layerpool.worker.probes.peers import run_peer_test, serve_echo
 from layerpool.worker.probes.transfer import run_transfer_test
+from layerpool.worker.residence import record_arrival
 from layerpool.worker.runtime import WorkerRuntime
 from layerpool.worker.weights.server import WeightServer
 
@@ -374,7 +375,7 @@ class Worker:
     def _handle_message(self, connection: Connection, message: Message) -> None:
         if isinstance(message, LeaderMessage):
             self._cache_expiry.record_leader_message()
-            self._get_runtime().node.handle_leader_message(message)
+            self._get_runtime().node.handle_leader_message(record_arrival(message))
         elif isinstance(message, CoordinatorList):
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
             self._update_pool_limits(connection.peer.name, message.pool_limits)
