@@ -8,7 +8,12 @@ import time
 
 import pytest
 
-from layerpool.history.database import HISTORY_FILE_NAME, PAGE_BYTES, HistoryDatabase
+from layerpool.history.database import (
+    HISTORY_FILE_NAME,
+    PAGE_BYTES,
+    HistoryDatabase,
+    HistoryUnavailableError,
+)
 from layerpool.history.query import COPY_DELAY_S, read_range
 from layerpool.history.recorder import Fact
 from layerpool.history.tables import apply_changes, read_changes, read_sequences
@@ -92,6 +97,15 @@ async def test_failing_disk_is_reported_and_is_no_outage(start_gateway, admin_se
     assert [(event["kind"], event["detail"]) for event in history["events"]] == [
         ("coordinator_down", "It could not write its history, and may have served.")
     ]
+
+
+async def test_last_free_space_is_left_to_the_store(tmp_path, peer, monkeypatch):
+    monkeypatch.setattr("layerpool.history.database.MIN_FREE_BYTES", 10**18)
+    database = HistoryDatabase(tmp_path)
+    with pytest.raises(HistoryUnavailableError, match="MB free"):
+        await copy_from_peer(database, peer)
+    assert await count_tokens(database, peer) == 0
+    await database.close()
 
 
 async def test_hanging_disk_delays_only_the_history(start_gateway, admin_session, monkeypatch):  # noqa: F811

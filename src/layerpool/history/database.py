@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import shutil
 import sqlite3
 from collections.abc import Callable
 from pathlib import Path
@@ -21,6 +22,7 @@ HISTORY_FILE_NAME = "history.v1.sqlite"
 COMMIT_INTERVAL_S = 5.0  # each commit writes the same pages again
 CLOSE_TIMEOUT_S = 1.0
 PAGE_BYTES = 1024
+MIN_FREE_BYTES = 50 * 10**6  # the store needs the last free space more
 
 _DISK_ERROR_NAMES = ("FULL", "IOERR", "CANTOPEN", "READONLY", "PERM", "BUSY", "NOMEM", "PROTOCOL")
 _READ_ERRORS = (sqlite3.Error, msgspec.ValidationError, UnicodeDecodeError)
@@ -92,6 +94,8 @@ class HistoryDatabase:
         connection = self._connection = self._connection or _open_file(self._path)
         result = function(connection)
         if connection.in_transaction and get_time_s() - self._committed_s >= COMMIT_INTERVAL_S:
+            if shutil.disk_usage(self._path.parent).free < MIN_FREE_BYTES:
+                raise OSError(f"its disk has less than {MIN_FREE_BYTES // 10**6} MB free")
             connection.commit()
             self._committed_s, self.error_message = get_time_s(), None
         return result
