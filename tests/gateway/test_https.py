@@ -115,9 +115,14 @@ async def test_clients_stream_and_resume_over_https(tmp_path, start_process):
             chunks.append(await anext(stream))
         chunks += [await anext(stream) for _ in range(RESUMED_TOKEN_COUNT)]
         await stream.aclose()
+        body = REQUEST | {"return_token_ids": True, "max_tokens": RESUMED_TOKEN_COUNT}
+        whole_stream = client.stream_completion(body)
+        choices = [chunk["choices"][0] async for chunk in whole_stream]
     [expected_token_ids] = generate_reference(model_path, [REQUEST | {"max_tokens": len(chunks)}])
     assert [chunk["choices"][0]["token_ids"][0] for chunk in chunks] == expected_token_ids
     assert stream.resume_count == 1
+    assert [x["token_ids"][0] for x in choices] == expected_token_ids[:RESUMED_TOKEN_COUNT]
+    assert (choices[-1]["finish_reason"], whole_stream.resume_count) == ("length", 0)
 
     http_client = openai.DefaultHttpxClient(verify=context)
     with openai.OpenAI(base_url=f"{url}/v1", api_key=api_key, http_client=http_client) as sdk:
