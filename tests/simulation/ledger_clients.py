@@ -159,7 +159,7 @@ class LedgerClient(Client):
             is_justified = pool.has_had_limit(self.key_id, LIMIT_NAMES[code])
             if self.request_id is not None:
                 is_exempt = self.request_id in self._checker.exempt_ids
-                is_justified &= self.may_lose_reservation or is_exempt
+                is_justified &= self.may_lose_reservation or self.was_closed or is_exempt
                 is_justified &= code != "concurrency_limit_exceeded"
                 is_justified &= self.was_closed or not self.is_background
             if not is_justified:

@@ -42,6 +42,7 @@ class LedgerChecker:
         self._granted_counts = Counter()
         self._unstored_counts = Counter()  # of grants while the store refused writes
         self._unstored_holders = defaultdict(set)  # the processes that got such grants
+        self._confirmed_ids = set()  # of requests that a stored state has shown as confirmed
         self._covered_counts = Counter()  # of sent tokens that a stored state has covered
 
     @contextlib.contextmanager
@@ -184,6 +185,8 @@ class LedgerChecker:
         granted_count = max(self._granted_counts[request_id], get_covered_count(state))
         self._granted_counts[request_id] = granted_count
         self._pool.counts[f"stored_{state.phase}"] += 1
+        if not state.is_id_pending:
+            self._confirmed_ids.add(request_id)
         self._pool.counts["lost_grant"] += bool(state.lost_grants)
         self._check_coverage(request_id, state)
         committed_count, usage = self._committed_counts[request_id], state.charged_usage
@@ -233,10 +236,16 @@ class LedgerChecker:
             self._fail("retraction", f"{request_id} was {old}, and is {new}")
         elif new.reserved_count < old.reserved_count and new.phase not in FINAL_PHASES:
             client = self._clients.get(request_id)
-            if client and new.is_id_pending and not client.has_body:
-                client.may_lose_reservation = client.was_closed = True
-            if client and not client.may_lose_reservation and request_id not in self.exempt_ids:
+            if client and self._is_id_unconfirmed(request_id, client, old):
+                client.was_closed = True
+            elif client and not client.may_lose_reservation and request_id not in self.exempt_ids:
                 self._fail("reservation", f"{request_id} was {old}, and is {new}")
+
+    def _is_id_unconfirmed(self, request_id, client, state):
+        """Whether the ledger cannot know that a client has the id, by the checker's own records."""
+        has_started = self._granted_counts[request_id] or client.has_body
+        is_confirmed = request_id in self._confirmed_ids
+        return bool(state.grants) and not (has_started or is_confirmed or client.was_closed)
 
     def _check_key_usage(self, key_id, old_states, states, old_entries):
         """A key's usage changes with the charges of its requests, in the same commit."""
