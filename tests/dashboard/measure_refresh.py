@@ -37,4 +37,4 @@ async def test_refresh_time(page, status, gateway, admin_key):  # noqa: F811
         await asyncio.sleep(1)
     cpu_ms = 1000 * (await read_task_time_s() - start_s) / DURATION_S
     longest_ms = max(await page.evaluate("durationsMs"), default=0)
-    print(f"\n{cpu_ms:.0f} ms of CPU a refresh; longest task above 50 ms: {longest_ms} ms")
+    print(f"\n{cpu_ms:.0f} ms of CPU a second; longest task above 50 ms: {longest_ms} ms")

@@ -3,6 +3,8 @@
 import msgspec
 import pytest
 
+from layerpool.desktop.pool_limits import PoolLimits
+from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.protocol.plans import Stage, create_stages
 from layerpool.protocol.status import Diagnosis, LayerMove, SwitchStatus
@@ -128,6 +130,35 @@ async def test_version_fits_beside_the_name_on_a_phone(dashboard, status):
     status.nodes[0].version = "0.4.0"
     await expect(get_node_row(dashboard, "desk-1").locator(".name")).to_have_text("desk-1 v0.4.0")
     assert await dashboard.evaluate("document.documentElement.scrollWidth") <= 390
+
+
+async def test_busy_and_scheduled_desktops_and_the_pool_limits(dashboard, status, gateway):  # noqa: F811
+    window = ScheduleWindow("08:00", "18:00", ("mon", "tue"), paused=True)
+    gateway.backend.pool_limits = PoolLimits(cpu_fraction=0.5, schedule=(window,))
+    busy, scheduled = status.nodes
+    busy.is_yielding = True
+    scheduled.state, scheduled.drain_reasons = "drained", ["schedule"]
+    scheduled.pause_end_unix_time_s = 2e9
+    await dashboard.reload()
+    await expect(dashboard.locator("#pool-limits")).to_contain_text(
+        "50% of the CPU time; mon, tue 08:00\u201318:00: paused."
+    )
+    await expect(get_node_row(dashboard, scheduled.name)).to_contain_text(
+        "its schedule until 18 May"
+    )
+    await dashboard.get_by_label("Filter desktops").fill("busy")
+    await expect(dashboard.locator("#nodes .state")).to_have_text(
+        ["servingbusy with other programs"]
+    )
+
+
+async def test_page_gets_only_the_newest_moves(dashboard, status):
+    [cutover] = status.pipelines[0].cutovers
+    status.pipelines[0].cutovers = [
+        msgspec.structs.replace(cutover, epoch=epoch, unix_time_s=epoch) for epoch in range(100)
+    ]
+    expected_texts = [f"pipeline 7, epoch {epoch}" for epoch in range(99, 69, -1)]
+    await expect(dashboard.locator("#moves small")).to_have_text(expected_texts)
 
 
 async def test_desktop_on_both_routes(dashboard, status):

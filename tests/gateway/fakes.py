@@ -11,6 +11,7 @@ from pathlib import Path
 
 import aiohttp
 
+from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.errors import UnknownNodeError
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
@@ -154,6 +155,7 @@ class FakeBackend:
         self.queue_limit = None
         self.drained_nodes = set()
         self.is_rebalancing_enabled = True
+        self.pool_limits = PoolLimits()
 
     async def run(self):
         while True:
@@ -238,6 +240,9 @@ class FakeBackend:
         if node != "desk-1":
             raise UnknownNodeError(f"no node is named {node!r}")
         (self.drained_nodes.add if is_drained else self.drained_nodes.discard)(node)
+
+    async def get_pool_limits(self):
+        return self.pool_limits
 
     async def set_rebalancing(self, is_enabled):
         self.is_rebalancing_enabled = is_enabled

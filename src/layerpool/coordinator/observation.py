@@ -39,7 +39,7 @@ def measure_pool(reports: list[CoordinatorReport], conditions: list[Fact]) -> Me
         max_waiting_count=sum(x.running_count + x.waiting_count for x in loads) - running_count,
         max_wait_s=sum_first_token_waits(reports).max_wait_s,
         max_cache_ratio=min(sum(x.cache_token_count for x in loads) / max(cache_capacity, 1), 1.0),
-        max_slow_count=sum(fact.kind == "desktop_slow" for fact in conditions),
+        max_slow_count=sum(x.kind in ("desktop_slow", "desktop_busy") for x in conditions),
         max_down_count=sum(x.kind in ("desktop_down", "desktop_excluded") for x in conditions),
     )
 
@@ -74,6 +74,8 @@ def list_pool_conditions(
             yield Fact("desktop_down", node.name)
         elif node.state in ("excluded", "incompatible"):
             yield Fact("desktop_excluded", node.name, node.explanation)
+        elif node.is_yielding:
+            yield Fact("desktop_busy", node.name)
         elif node.name in slow_names:
             yield Fact("desktop_slow", node.name)
 

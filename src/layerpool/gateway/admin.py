@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import heapq
 from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from layerpool.desktop.pool_limits import PoolLimits
@@ -22,11 +24,13 @@ from layerpool.gateway.keys.usage import add_key_usage, list_daily_usage, synchr
 from layerpool.gateway.metrics import Metrics
 from layerpool.ledger.reading import RETAINED_DAY_COUNT
 from layerpool.models.interface import ModelManifest
+from layerpool.protocol.status import PoolStatus
 from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
 from layerpool.security.tokens import parse_join_token
 
 MIN_METRICS_INTERVAL_S = 0.25
+MINIMAL_CUTOVER_COUNT = 30
 
 
 class _DrainBody(msgspec.Struct, forbid_unknown_fields=True):
@@ -48,6 +52,18 @@ class _UsageQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 class _KeysQuery(msgspec.Struct):
     usage: bool = True
+
+
+def _shorten_status(status: PoolStatus) -> PoolStatus:
+    """Omit the nodes' statistics and older cutovers, which are most of a large pool's status."""
+    times_s = (cutover.unix_time_s for x in status.pipelines for cutover in x.cutovers)
+    oldest_s = min(heapq.nlargest(MINIMAL_CUTOVER_COUNT, times_s), default=0.0)
+    pipelines = [
+        replace(x, cutovers=[cutover for cutover in x.cutovers if cutover.unix_time_s >= oldest_s])
+        for x in status.pipelines
+    ]
+    nodes = [replace(node, statistics={}) for node in status.nodes]
+    return replace(status, pipelines=pipelines, nodes=nodes)
 
 
 class AdminApi:
@@ -107,7 +123,9 @@ class AdminApi:
         return self._metrics.render_text(status)
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        return create_json_response(await self._backend.get_status())
+        status = await self._backend.get_status()
+        is_minimal = request.headers.get("Prefer") == "return=minimal"
+        return create_json_response(_shorten_status(status) if is_minimal else status)
 
     async def _get_traffic(self, request: web.Request) -> web.Response:
         traffic = {

@@ -13,6 +13,7 @@ EventKind = Literal[
     "not_serving",  # through the recording coordinator; `subject` is a `DiagnosisCause`
     "pipeline_stopped",
     "desktop_slow",
+    "desktop_busy",  # it yields to other programs
     "desktop_down",
     "desktop_excluded",
     "desktop_paused",  # for any `DrainReason`
@@ -46,7 +47,7 @@ class Measures(msgspec.Struct, array_like=True, gc=False):
     max_waiting_count: int = 0
     max_wait_s: float = 0.0  # of an interactive request that has no token yet
     max_cache_ratio: float = 0.0
-    max_slow_count: int = 0
+    max_slow_count: int = 0  # of desktops that are slow or busy
     max_down_count: int = 0
 
     def merge_measures(self, other: Measures) -> Measures:

@@ -28,7 +28,9 @@ export class Api {
 
   /** Returns a successful response, or throws an `ApiError`. */
   async fetchResponse(method, path, body, signal) {
-    const headers = { Authorization: `Bearer ${this.#key}`, "Content-Type": "application/json" };
+    const headers = {
+      Authorization: `Bearer ${this.#key}`, "Content-Type": "application/json", Prefer: "return=minimal",
+    };
     const options = { method, headers, body: JSON.stringify(body), signal, cache: "no-store" };
     const response = await fetch(path, options).catch(() => {
       throw createConnectionError();

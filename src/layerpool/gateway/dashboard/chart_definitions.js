@@ -45,11 +45,11 @@ export const CHARTS = {
     ],
   },
   faults: {
-    title: "Desktops with a fault",
+    title: "Impaired desktops",
     ...COUNT_AXIS,
     lines: [
       defineLine("down", "critical", (point) => point.max_down_count),
-      defineLine("slow", "secondary", (point) => point.max_slow_count),
+      defineLine("slow or busy", "secondary", (point) => point.max_slow_count),
     ],
   },
 };

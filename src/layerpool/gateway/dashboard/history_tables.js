@@ -16,6 +16,7 @@ const EVENT_KINDS = { // the filter's value, the CSS class, and the title
   pipeline_stopped: ["outages", "warning", ({ subject }) => `${subject} did not serve`],
   clock_change: ["outages", "muted", ({ subject }) => `The clock of ${subject} changed`],
   desktop_slow: ["desktops", "warning", ({ subject }) => `${subject} was slow`],
+  desktop_busy: ["desktops", "muted", ({ subject }) => `${subject} was busy with other programs`],
   desktop_down: ["desktops", "bad", ({ subject }) => `${subject} was down`],
   desktop_excluded: ["desktops", "bad", ({ subject }) => `${subject} was excluded`],
   desktop_paused: ["desktops", "muted", ({ subject }) => `${subject} was out of service`],

@@ -45,11 +45,13 @@ export function interpretState(node) {
     return { label: reasons, className: "warning", detail: "still computing: keep it on" };
   }
   if (node.state === "drained") {
-    return { label: reasons, className: "muted", detail: "may be turned off" };
+    const until = node.pause_end_unix_time_s ? ` until ${formatMoment(node.pause_end_unix_time_s)}` : "";
+    const isOnlyScheduled = node.drain_reasons.join() === "schedule";
+    return { label: isOnlyScheduled ? reasons + until : reasons, className: "muted", detail: "may be turned off" };
   }
   const [label, className] = STATE_LABELS[node.state];
   const failures = node.failure_count > 1 ? `${node.failure_count} recent failures` : "";
-  const detail = node.explanation || failures;
+  const detail = node.explanation || (node.is_yielding ? "busy with other programs" : failures);
   if (node.is_degraded) return { label: `${label}, slow`, className: "warning", detail };
   return { label, className, detail };
 }

@@ -60,6 +60,11 @@ function describeLayerText({ decode, prompt }) {
   ];
 }
 
+function formatState(node) {
+  const { label, detail } = interpretState(node);
+  return `${label} ${detail}`;
+}
+
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 
 export class NodesView {
@@ -89,7 +94,7 @@ export class NodesView {
     const hoveredName = document.querySelector("#nodes tr:hover strong")?.textContent;
     const isMatching = (node) => (!isAttentionOnly || needsAttention(node)) &&
       (filterText === `pipeline ${node.pipeline_id}` ||
-        `${node.name} ${node.address} ${interpretState(node).label}`.toLowerCase().includes(filterText));
+        `${node.name} ${node.address} ${formatState(node)}`.toLowerCase().includes(filterText));
     const pipelines = new Map(status.pipelines.map((pipeline) => [pipeline.pipeline_id, pipeline]));
     const nodes = status.nodes.filter((node) => isMatching(node) || node.name === hoveredName)
       .sort((a, b) => a.is_origin - b.is_origin || compareNames(a.name, b.name));

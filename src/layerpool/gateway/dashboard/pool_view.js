@@ -7,10 +7,12 @@ import { formatError } from "./messages.js";
 import { listCutovers, renderMoves, renderTransfers } from "./moves_view.js";
 import { NodesView } from "./nodes_view.js";
 import { renderPipelines } from "./pipelines_view.js";
+import { describePoolLimits } from "./pool_limits.js";
 import { renderSummary } from "./summary_view.js";
 import { renderSwitches } from "./switches_view.js";
 
 const CHART_DURATION_S = 600;
+const LIMITS_INTERVAL_MS = 30000;
 
 export class PoolView {
   #api;
@@ -19,6 +21,7 @@ export class PoolView {
   #status = null;
   #history = null;
   #isFetchingHistory = false;
+  #limitsDueMs = 0;
 
   constructor(api) {
     this.#api = api;
@@ -31,8 +34,16 @@ export class PoolView {
     this.#status = status;
   }
 
-  /** The status does not wait for this, since the history needs the coordinator's disk. */
-  async refreshHistory() {
+  /** The status does not wait for these, since they need the coordinator's disk and the store. */
+  refreshDetails() {
+    this.#refreshHistory();
+    if (performance.now() < this.#limitsDueMs) return;
+    this.#limitsDueMs = performance.now() + LIMITS_INTERVAL_MS;
+    this.#api.fetchJson("GET", "admin/limits")
+      .then((limits) => render(getElement("pool-limits"), describePoolLimits(limits)), () => {});
+  }
+
+  async #refreshHistory() {
     if (this.#isFetchingHistory) return;
     this.#isFetchingHistory = true;
     try {

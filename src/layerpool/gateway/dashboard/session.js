@@ -15,6 +15,7 @@ import { StallTimer } from "./stall_timer.js";
 import { interpretHealth, interpretReadiness } from "./summary_view.js";
 
 const POLL_INTERVAL_MS = 1000;
+const NODE_COUNT_PER_INTERVAL = 150; // a larger pool is polled less often, since its status costs more
 const REFRESH_INTERVALS_MS = { pool: 2000, history: 1000, batches: 3000, keys: 10000 };
 const STALE_TIMEOUT_MS = 3000; // a request that takes longer continues, but the data is marked
 const VIEW_NAMES = ["pool", "history", "batches", "keys", "chat"];
@@ -22,7 +23,7 @@ const DATA_ELEMENT_IDS = [
   "model", "summary", "diagnoses", "pool-charts", "charts-error", "nodes", "pipelines", "moves",
   "transfers", "switches", "key-table", "keys-error", "usage", "batch-table",
   "batches-error", "history-charts", "history-error", "history-note", "range-text", "slow-periods",
-  "events", "event-note",
+  "events", "event-note", "pool-limits",
 ];
 
 export function showHealth({ label, className }) {
@@ -43,6 +44,7 @@ export class Session {
   #viewName = null;
   #lastDataUnixS = null;
   #viewTimer;
+  #pollIntervalMs = POLL_INTERVAL_MS;
   #isClosed = false;
 
   constructor(api, isAdmin, reportInvalidKey) {
@@ -91,7 +93,7 @@ export class Session {
     }
     clearInterval(this.#viewTimer);
     const refreshView = {
-      pool: () => this.#poolView.refreshHistory(),
+      pool: () => this.#poolView.refreshDetails(),
       history: () => this.#historyView.refreshHistory(),
       batches: () => this.#batchesView.refreshBatches(),
       keys: () => this.#keysView.refreshKeys(),
@@ -116,7 +118,7 @@ export class Session {
 
   async #pollForever() {
     while (!this.#isClosed) {
-      const interval = new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+      const interval = new Promise((resolve) => setTimeout(resolve, this.#pollIntervalMs));
       const staleTimer = setTimeout(
         () => this.#showDisconnected("The coordinator does not answer."), STALE_TIMEOUT_MS);
       try {
@@ -133,6 +135,7 @@ export class Session {
 
   async #fetchAdminData() {
     const status = await this.#api.fetchJson("GET", "admin/status");
+    this.#pollIntervalMs = POLL_INTERVAL_MS * Math.max(status.nodes.length / NODE_COUNT_PER_INTERVAL, 1);
     this.#poolView.setStatus(status);
     const model = `${status.model}, ${status.layer_count} layers`;
     const health = interpretHealth(status, this.#stallTimer.measureDurationS(status));

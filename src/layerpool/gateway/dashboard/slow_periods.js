@@ -91,6 +91,7 @@ function listCauses(points, events, startS, loadCauses) {
     return names.length > 0 && `${formatNames(names)} ${text}.`;
   };
   const [slowCount, moveCount] = [getMaximum(points, "max_slow_count"), getTotal(points, "move_count")];
+  const namedCount = sum(["desktop_slow", "desktop_busy"].map((kind) => listNames(kind, -Infinity).length));
   return [
     formatSubjects("coordinator_down", "stopped"),
     ...new Set(events.filter(({ kind }) => kind === "outage").map((event) => event.detail)),
@@ -100,10 +101,12 @@ function listCauses(points, events, startS, loadCauses) {
     formatSubjects("desktop_down", "went down"),
     formatSubjects("desktop_excluded", "lost connections or kept failing"),
     formatSubjects("desktop_paused", "left service"),
-    formatSubjects("desktop_busy", "became busy with other programs"),
-    listNames("desktop_slow", -Infinity).length < slowCount // a long range omits events
-      ? `Up to ${formatCount(slowCount, "desktop")} ran below the usual speed.`
-      : formatSubjects("desktop_slow", "ran below the usual speed", -Infinity),
+    ...(namedCount < slowCount // a long range omits events
+      ? [`Up to ${formatCount(slowCount, "desktop")} slow or busy with other programs.`]
+      : [
+        formatSubjects("desktop_busy", "gave way to other programs", -Infinity),
+        formatSubjects("desktop_slow", "ran below the usual speed", -Infinity),
+      ]),
     moveCount > 0 && `Layers moved ${moveCount === 1 ? "once" : `${formatNumber(moveCount)} times`}.`,
   ].filter(Boolean);
 }
