@@ -5,8 +5,8 @@ import json
 import random
 
 from layerpool.errors import LayerpoolError
+from layerpool.gateway.endpoints.completions import generate_chunks
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.openai.completions import generate_chunks
 from layerpool.gateway.openai.parameters import CompletionBody
 from tests.simulation.model import MAX_CONTEXT_TOKENS, VOCABULARY_SIZE, generate_reference
 

@@ -4,9 +4,9 @@ import contextlib
 import json
 
 from layerpool.errors import LayerpoolError
+from layerpool.gateway.endpoints import responses
+from layerpool.gateway.endpoints.completions import generate_chunks
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.openai import responses
-from layerpool.gateway.openai.completions import generate_chunks
 from layerpool.gateway.openai.parameters import CompletionBody, ResponseBody, StreamOptions
 from layerpool.protocol.ledger import FINAL_PHASES
 from tests.simulation.clients import Client

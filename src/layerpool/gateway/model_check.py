@@ -9,10 +9,9 @@ from aiohttp.typedefs import Handler, Middleware
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.http import ApiError
-from layerpool.gateway.requests.errors import OutdatedRequestError
+from layerpool.gateway.requests.errors import MODEL_SWITCH_MESSAGE, OutdatedRequestError
 
 MODEL_ERROR_CODES = ("model_not_found", "context_length_exceeded")
-MODEL_SWITCH_MESSAGE = "this coordinator is switching to the pool's new model"
 
 ModelCheck = Callable[[], Awaitable[bool]]
 """Reads from the store whether this gateway's model, name and context are those of the pool."""

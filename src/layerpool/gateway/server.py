@@ -23,6 +23,9 @@ from layerpool.gateway.bodies import BODY_BUDGET, BodyBudget
 from layerpool.gateway.cors import add_cors_headers, answer_preflight
 from layerpool.gateway.dashboard import get_dashboard_routes
 from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S, end_started_response
+from layerpool.gateway.endpoints.completions import CompletionsApi
+from layerpool.gateway.endpoints.responses import ResponsesApi
+from layerpool.gateway.endpoints.tokenization import TokenizationApi
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.history_api import HistoryApi
 from layerpool.gateway.http import check_expect_header, convert_errors, create_json_response
@@ -38,10 +41,7 @@ from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.model_check import ModelCheck, create_model_check
-from layerpool.gateway.openai.completions import CompletionsApi
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
-from layerpool.gateway.openai.responses import ResponsesApi
-from layerpool.gateway.openai.tokenization import TokenizationApi
 from layerpool.gateway.rejections import create_rejection_counter
 from layerpool.gateway.request_log import RequestLog
 from layerpool.gateway.requests.admission import Admissions

@@ -14,6 +14,7 @@ from layerpool.errors import (
 from layerpool.gateway.batches.layout import API_BY_ENDPOINT, BatchRecord
 from layerpool.gateway.batches.lines import Line, parse_envelope
 from layerpool.gateway.bodies import decode_object
+from layerpool.gateway.endpoints.responses import select_echoed_fields
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.api_keys import ApiKey
 from layerpool.gateway.openai.parameters import (
@@ -23,7 +24,6 @@ from layerpool.gateway.openai.parameters import (
     ResponseBody,
     parse_body,
 )
-from layerpool.gateway.openai.responses import select_echoed_fields
 from layerpool.gateway.requests.admission import encode_records
 from layerpool.gateway.requests.preparation import Admission
 from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord

@@ -15,10 +15,10 @@ from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.layout import BatchRecord, FileRecord
 from layerpool.gateway.batches.parts import PartEncoder
 from layerpool.gateway.batches.preparation import compute_line_digest, get_request_id
+from layerpool.gateway.endpoints.completions import collect_completion
+from layerpool.gateway.endpoints.responses import collect_response
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.lazy_json import encode_pieces, split_json
-from layerpool.gateway.openai.completions import collect_completion
-from layerpool.gateway.openai.responses import collect_response
 from layerpool.gateway.requests.generation import Generation
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.requests import Request

@@ -1,1 +1,1 @@
-"""The completions, chat and Responses APIs: their parameters, answers and events."""
+"""The formats of the completions, chat and Responses APIs: parameters, messages and answers."""

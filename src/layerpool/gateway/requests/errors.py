@@ -8,6 +8,8 @@ from layerpool.gateway.requests.records import RequestRecord
 from layerpool.ledger.layout import DAY_S
 from layerpool.protocol.ledger import Failure
 
+MODEL_SWITCH_MESSAGE = "this coordinator is switching to the pool's new model"
+
 _STATUS_BY_CODE = {
     "concurrency_limit_exceeded": 429,
     "daily_token_limit_exceeded": 429,

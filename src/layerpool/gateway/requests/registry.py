@@ -19,9 +19,9 @@ from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST, VALUES_PER_COST_UNIT
 from layerpool.gateway.metrics import Metrics
-from layerpool.gateway.model_check import MODEL_SWITCH_MESSAGE
 from layerpool.gateway.request_log import RequestLog
 from layerpool.gateway.requests.errors import (
+    MODEL_SWITCH_MESSAGE,
     OutdatedRequestError,
     RequestNotFoundError,
     convert_failure,

@@ -13,13 +13,13 @@ from layerpool.gateway.delayed_response import (
     wait_with_interim_responses,
     wait_with_whitespace,
 )
+from layerpool.gateway.endpoints.response_events import Event, ResponseBuilder
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import ApiError, ParameterError, create_json_response
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.lazy_json import Piece, encode_pieces, split_json
 from layerpool.gateway.openai.conversation import create_assistant_message
 from layerpool.gateway.openai.parameters import ResponseBody, parse_body, parse_cursors
-from layerpool.gateway.openai.response_events import Event, ResponseBuilder
 from layerpool.gateway.rejections import IS_ADMITTED
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.errors import RequestNotFoundError

@@ -1,0 +1,1 @@
+"""The routes of the completions, chat, Responses and tokenization APIs."""
