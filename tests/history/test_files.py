@@ -53,6 +53,7 @@ DAMAGES = {  # with the share of the history that must remain without a peer
     "truncated": (lambda data: data[: len(data) // 2], 0),
     "page": (lambda data: overwrite_page(data, len(data) // PAGE_BYTES // 2), 0.9),
     "text": (lambda data: data.replace(b"desk-1", b"\xff" * 6), 1),
+    "schema": (lambda data: data.replace(b"subject TEXT", b"subject,TEXT"), 1),
     "literal": (lambda data: data.replace(b"coordinator-0start", b"coordinator-0stxrt"), 1),
 }
 

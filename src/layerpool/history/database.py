@@ -156,6 +156,7 @@ def _copy_readable_rows(source: sqlite3.Connection, destination: sqlite3.Connect
         ("samples", f"WHERE resolution_s = {x} ORDER BY start_s") for x in tables.RETENTIONS_S
     ]
     for table, clauses in scans:
+        column_count = len(destination.execute(f"SELECT * FROM {table} LIMIT 0").description)
         for direction in ("ASC", "DESC"):
             rows = []
             with contextlib.suppress(*_READ_ERRORS):
@@ -165,4 +166,4 @@ def _copy_readable_rows(source: sqlite3.Connection, destination: sqlite3.Connect
                         msgspec.convert(row[0], int)
                         _ROW_DECODERS[table](row)
                         rows.append(row)
-            tables.replace_rows(destination, table, rows)
+            tables.replace_rows(destination, table, [x for x in rows if len(x) == column_count])
