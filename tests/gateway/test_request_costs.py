@@ -33,7 +33,7 @@ async def test_key_gets_one_budget_in_each_iteration_and_delays_no_other_key():
 async def test_backlog_of_one_key_delays_no_validation_of_another(gateway, session, store):
     is_released, started_texts = threading.Event(), []
 
-    def encode_slowly(text):
+    def encode_slowly(text, add_special_tokens):
         started_texts.append(text)
         assert text == "other" or is_released.wait(60)
         return [1]
