@@ -131,7 +131,7 @@ def _sample_chunk(
                 row_weights *= row_weights >= math.ceil(math.ldexp(options.min_p, _WEIGHT_BITS))
         cumulative = np.cumsum(weights, axis=1, out=weights)
         targets = [
-            _draw_uint64(parameters[row].seed, token_indexes[row]) * total >> 64
+            draw_uint64(parameters[row].seed, token_indexes[row]) * total >> 64
             for row, total in zip(rows, cumulative[:, -1].tolist(), strict=True)
         ]
         token_ids[rows] = (cumulative > np.array(targets)[:, None]).argmax(axis=1)
@@ -160,7 +160,7 @@ def _unpack_mask(mask: bytes, token_count: int) -> ByteArray:
     return np.unpackbits(packed_bits, count=token_count, bitorder="little")
 
 
-def _draw_uint64(seed: int, token_index: int) -> int:
+def draw_uint64(seed: int, token_index: int) -> int:
     message = struct.pack("<QQ", seed % 2**64, token_index)
     return int.from_bytes(hashlib.blake2b(message, digest_size=8).digest(), "little")
 

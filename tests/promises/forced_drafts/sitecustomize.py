@@ -14,15 +14,15 @@ def force_drafts():
 
     from layerpool.coordinator.drafter import model, source
     from layerpool.models.directory import ModelDirectory
+    from layerpool.models.sampling import sample_tokens
     from layerpool.models.synthetic.backend import create_derived_layer
     from layerpool.models.synthetic.config import parse_config
     from layerpool.scheduler.speculation.policy import DraftPolicy
 
-    sample_tokens = model.sample_tokens
-
-    def sample_with_errors(logits, *arguments):
-        is_wrong = random.random() < 0.25
-        return [random.randrange(logits.size)] if is_wrong else sample_tokens(logits, *arguments)
+    def sample_with_errors(logits, sampling, token_index):
+        if random.random() < 0.25:
+            return random.randrange(len(logits)), 0.5
+        return sample_tokens(logits[None], [sampling], [token_index])[0], 0.5
 
     def load_free_layer(directory, backend, layer_index):
         return create_derived_layer(parse_config(directory.manifest.config), layer_index)
@@ -30,7 +30,7 @@ def force_drafts():
     def allow_all_drafts(policy, *arguments):
         policy.max_count, policy.cycle_s = 4, 10.0
 
-    model.sample_tokens = sample_with_errors
+    model.predict_token = sample_with_errors
     source.open_draft_model = lambda name, data_directory, pool_model: pool_model
     ModelDirectory.load_layer = load_free_layer
     DraftPolicy.update_costs = allow_all_drafts

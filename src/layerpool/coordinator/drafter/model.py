@@ -1,4 +1,4 @@
-"""A small model that proposes tokens. It draws the random numbers of the pool's sampler."""
+"""A small model that proposes tokens."""
 
 from __future__ import annotations
 
@@ -7,10 +7,11 @@ from typing import cast
 
 import numpy as np
 
+from layerpool.coordinator.drafter.prediction import predict_token
 from layerpool.models.directory import ModelDirectory
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, LogitLayer
 from layerpool.models.registry import create_backend
-from layerpool.models.sampling import Logits, sample_tokens
+from layerpool.models.sampling import Logits
 from layerpool.protocol.draft_jobs import (
     CONFIDENCE_LEVEL_COUNT,
     MAX_MODEL_CONTEXT_TOKENS,
@@ -20,8 +21,6 @@ from layerpool.protocol.draft_jobs import (
     DraftResult,
     Proposal,
 )
-
-MIN_LEVEL_TEMPERATURE = 1.0  # a lower one would hide how close the next best token is
 
 
 @dataclass(eq=False)
@@ -108,10 +107,8 @@ def _extend_proposal(task: _Task, logits: Logits) -> bool:
     if not request.max_count:
         return False
     token_index = proposal.token_index + len(proposal.token_ids)
-    task.input_ids = sample_tokens(logits[None], [request.sampling], [token_index])
-    temperature = max(request.sampling.temperature, MIN_LEVEL_TEMPERATURE)
-    weights = np.exp((logits - logits.max()) / np.float32(temperature))
-    confidence = np.nan_to_num(weights[task.input_ids[0]] / weights.sum())
+    token_id, confidence = predict_token(logits, request.sampling, token_index)
+    task.input_ids = [token_id]
     level = min(int(confidence * CONFIDENCE_LEVEL_COUNT), CONFIDENCE_LEVEL_COUNT - 1)
     proposal.token_ids.extend(task.input_ids)
     proposal.levels.append(level)
