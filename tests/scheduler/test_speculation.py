@@ -15,9 +15,10 @@ PERIOD = 10  # the length of a prompt
 
 
 class DraftingPipeline(Pipeline):
-    def __init__(self, period=PERIOD, token_s=0.0005, granted_count=10**6):
+    def __init__(self, period=PERIOD, token_s=0.0005, granted_count=10**6, true_token_s=None):
         super().__init__()
         self.period = period
+        self._true_cost = LayerCost(0.01, true_token_s or token_s, 0.0)
         timing = PipelineTiming(LayerCost(0.01, token_s, 0.0), 2, 6, 0, 0, 0)
         change_capacity(self.scheduler, timing=timing)
         self.scheduler.speculator.enable_drafts(lambda request_id: granted_count)
@@ -25,6 +26,7 @@ class DraftingPipeline(Pipeline):
     def return_result(self, batch):
         indexes = [row.token_index + i for row in batch.rows for i in range(row.sample_count)]
         token_ids = [index % self.period for index in indexes]
+        self.now_s += LAYER_COUNT * self._true_cost.predict_duration_s(len(batch.token_ids), 0)
         self.scheduler.record_result(self.now_s, batch.microbatch_id, LAYER_COUNT, token_ids)
 
     def run_step(self):
@@ -87,6 +89,16 @@ def test_nothing_is_drafted_without_a_gain(fields, stream_count, prompt_length):
         pipeline.submit_request(str(index), prompt_length=prompt_length, max_tokens=1000)
     pipeline.run_until(lambda: sum(map(len, pipeline.outputs.values())) > 100 * stream_count)
     assert not any(row.draft_count for row in pipeline.rows)
+
+
+@pytest.mark.parametrize("true_token_s", [0.001, 0.006])
+def test_round_trips_correct_the_predicted_cost_of_a_draft_token(true_token_s):
+    pipeline = DraftingPipeline(token_s=0.003, true_token_s=true_token_s)
+    pipeline.submit_request("a", max_tokens=300)
+    pipeline.run_until(lambda: len(pipeline.outputs.get("a", ())) > 200)
+    policy = pipeline.scheduler.speculator.policy
+    assert policy.token_s == pytest.approx(LAYER_COUNT * true_token_s, rel=0.1)
+    assert policy.cycle_s == pytest.approx(LAYER_COUNT * (0.01 + true_token_s), rel=0.1)
 
 
 def test_accepted_tokens_are_computed_again_after_a_new_plan():

@@ -274,6 +274,8 @@ class Scheduler:
         if batch := self._in_flight.record_result(microbatch_id, end_layer, token_ids, route):
             batch.residence_s = residence_s
             self._issuer.record_round_trip(now_s, batch, end_layer)
+            if len(self.in_flight) == 1:
+                self.speculator.policy.record_round_trip(batch, now_s - batch.issued_s)
 
     def complete_handovers(self, now_s: float, stages: tuple[Stage, ...]) -> None:
         """Give the decode route, of `stages`, the sequences whose handover has ended.
