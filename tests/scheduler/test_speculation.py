@@ -130,6 +130,16 @@ def test_assignments_name_the_accepted_drafts_of_the_rows_in_flight():
     assert pipeline.scheduler.list_accepted_drafts() == [expected]
 
 
+def test_draft_in_flight_lengthens_the_predicted_gap():
+    pipeline = DraftingPipeline()
+    pipeline.submit_request("a", max_tokens=200)
+    pipeline.run_until_draft()
+    assert pipeline.scheduler.predict_draft_s() == 0
+    [batch] = pipeline.issue_microbatches()
+    expected_s = batch.rows[0].draft_count * LAYER_COUNT * 0.0005
+    assert pipeline.scheduler.predict_draft_s() == pytest.approx(expected_s, rel=0.1)
+
+
 def run_with_draft_model(token_offset, duration_s):
     """Return the count of rows, and of the waits for the draft model, for 300 tokens."""
     pipeline, wait_count = DraftingPipeline(period=10**6), 0

@@ -374,7 +374,7 @@ class PipelineController:
             self.scheduler.refresh_budget(now_s)
         else:
             load = self.get_load()
-            self.members.token_gap_s = load.predicted_gap_s
+            self.members.token_gap_s = load.predicted_gap_s + self.scheduler.predict_draft_s()
             self.placement.capacity_tokens_per_s = load.capacity_tokens_per_s
         healthy = self.members.update_healthy_members(now_s)
         self.members.update_suspects(now_s, self.term.port.retain_connection)

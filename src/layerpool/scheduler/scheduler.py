@@ -254,6 +254,11 @@ class Scheduler:
             self.refresh_budget(now_s)
         return self._issuer.issue_microbatch(now_s)
 
+    def predict_draft_s(self) -> float:
+        """Return what the longest draft in flight adds to `budget.predicted_gap_s`."""
+        drafts = (draft for batch in self.in_flight.values() for draft in batch.drafts.values())
+        return max(map(len, drafts), default=0) * self.speculator.policy.token_s
+
     def get_oldest_awaited_id(self, lane: Lane) -> int | None:
         return self._in_flight.get_oldest_awaited_id(lane)
 
