@@ -20,7 +20,7 @@ from pathlib import Path
 import aiohttp
 import msgspec
 import psutil
-from llama_pool import pin_process
+from llama_pool import NO_SPECULATION, pin_process
 from llama_throughput import stream_completion
 
 from layerpool.cli.access import PoolAccess
@@ -36,7 +36,7 @@ from layerpool.testbed.reports.monitor import is_settled
 
 
 @contextlib.contextmanager
-def start_pool(model_path, worker_texts, memory_bytes=None, coordinator_arguments=()):
+def start_pool(model_path, worker_texts, memory_bytes=None, coordinator_arguments=NO_SPECULATION):
     """A worker's text is its cores, such as `0,1`, and optionally `:INSTRUCTION_SET`."""
     core_sets, workers = [], []
     for index, text in enumerate(worker_texts):

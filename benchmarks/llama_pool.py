@@ -39,6 +39,7 @@ PIPELINE_WORKER_COUNT = 4
 THROTTLE_FACTOR = 0.3
 WARM_UP_SEED_OFFSET = 1000
 SERVER_START_TIMEOUT_S = 120
+NO_SPECULATION = ("--no-speculation",)  # the answers to random prompts repeat themselves
 
 
 @dataclass
@@ -68,7 +69,8 @@ def start_pool(name, model_path, core_sets, arguments):
         throttle_method=ThrottleMethod.SIGNAL,  # stops all threads, whatever their count
     )
     with tempfile.TemporaryDirectory() as directory:
-        pool = LocalPool(PoolSpec(model_path, workers, options=options), Path(directory))
+        spec = PoolSpec(model_path, workers, options=options, coordinator_arguments=NO_SPECULATION)
+        pool = LocalPool(spec, Path(directory))
         for worker in workers:
             layer_directory = pool.get_data_directory(worker.name) / "layers"
             layer_directory.mkdir(parents=True)

@@ -20,7 +20,7 @@ from pathlib import Path
 
 import aiohttp
 from estimate_accuracy import read_core_times_s, start_pool
-from llama_pool import pin_process
+from llama_pool import NO_SPECULATION, pin_process
 
 from layerpool.models.directory import open_model
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
@@ -64,23 +64,35 @@ def count_drafts(pool):
     return pipeline.drafted_token_count, pipeline.accepted_token_count
 
 
+async def measure_pools(pools, prompt, seed, arguments):
+    """Return each pool's outputs and rate."""
+    if not arguments.concurrent:
+        return [await measure_streams(pool, prompt, seed, arguments) for pool in pools]
+    for pool, cores in zip(pools, arguments.workers, strict=False):
+        for host in pool.spec.host_names:
+            pin_process(pool.get_pid(host), list(map(int, cores.partition(":")[0].split(","))))
+    return await asyncio.gather(*(measure_streams(p, prompt, seed, arguments) for p in pools))
+
+
 def run_rounds(pools, arguments):
     """Return the rates by kind of prompt and pool."""
-    rates = defaultdict(list)
-    for round_index in range(arguments.first_round, arguments.first_round + arguments.rounds):
+    rates, names = defaultdict(list), list(pools)
+    for index in range(arguments.first_round, arguments.first_round + arguments.rounds):
+        names.append(names.pop(0))
         for kind, prompts in PROMPTS.items():
-            names, outputs = list(pools), {}
-            for name in names[round_index % len(names) :] + names[: round_index % len(names)]:
-                prompt, before = prompts[round_index % len(prompts)], count_drafts(pools[name])
-                measurement = measure_streams(pools[name], prompt, round_index, arguments)
-                outputs[name], rate = asyncio.run(measurement)
+            counts = {name: count_drafts(pool) for name, pool in pools.items()}
+            ordered_pools, prompt = [pools[name] for name in names], prompts[index % len(prompts)]
+            results = asyncio.run(measure_pools(ordered_pools, prompt, index, arguments))
+            for name, (outputs, rate) in zip(names, results, strict=True):
                 rates[kind, name].append(rate)
-                drafted, accepted = map(int.__sub__, count_drafts(pools[name]), before)
-                result = {"round": round_index, "kind": kind, "pool": name}
-                result |= {"tokens": sum(map(len, outputs[name])), "tokens_per_s": round(rate, 2)}
-                print(json.dumps(result | {"drafted": drafted, "accepted": accepted}), flush=True)
-            if any(output != outputs["off"] for output in outputs.values()):
-                raise SystemExit(f"the pools' tokens differ in round {round_index}: {outputs}")
+                drafted, accepted = map(int.__sub__, count_drafts(pools[name]), counts[name])
+                line = {"round": index, "kind": kind, "pool": name, "tokens_per_s": round(rate, 2)}
+                line |= {"tokens": sum(map(len, outputs)), "drafted": drafted, "accepted": accepted}
+                [pipeline] = pools[name].get_status().pipelines
+                line |= {"epoch": pipeline.epoch, "stages": len(pipeline.stages)}
+                print(json.dumps(line), flush=True)
+            if any(outputs != results[0][0] for outputs, _ in results):
+                raise SystemExit(f"the pools' tokens differ in round {index}: {results}")
     return rates
 
 
@@ -106,6 +118,11 @@ def parse_arguments():
     parser.add_argument("--output-tokens", type=int, default=96)
     parser.add_argument("--temperature", type=float, default=0.0)
     parser.add_argument("--body", type=json.loads, default={}, help="further request fields")
+    parser.add_argument(
+        "--concurrent",
+        action="store_true",
+        help="run the pools at once, each on one worker's cores, so that all see the same noise",
+    )
     parser.add_argument("--streams", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--first-round", type=int, default=0, help="3 to 5 were used for tuning")
@@ -114,7 +131,7 @@ def parse_arguments():
 
 def main():
     arguments = parse_arguments()
-    options = {"off": ("--no-speculation",), "lookup": ()}
+    options = {"off": NO_SPECULATION, "lookup": ()}
     if arguments.draft_model:
         options["draft model"] = ("--draft-model", str(arguments.draft_model))
     manifest = open_model(arguments.model).manifest
