@@ -234,7 +234,7 @@ class Pool:
 
     def _get_required_token_count(self):
         """Return the entries per layer that must fit on a node that holds more than it owns."""
-        return self.planner._snapshot.move_capacity
+        return max(self.desired_token_count, self.manifest.min_context_tokens)
 
     def _cut_over(self, decision, routes):
         for stages in filter(None, routes):
