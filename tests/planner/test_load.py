@@ -1,11 +1,12 @@
-"""The load that the planner plans for."""
+"""The load and the link rate that the planner plans for."""
 
 from dataclasses import replace
 
 import pytest
 
 from layerpool.planner.estimation.load import LoadEstimator
-from layerpool.planner.interface import CacheDemand, PipelineView
+from layerpool.planner.estimation.network import NetworkEstimator
+from layerpool.planner.interface import CacheDemand, NodeView, PipelineView
 from layerpool.planner.parameters import PlannerParameters
 from tests.planner.pools import replace_demand
 
@@ -39,3 +40,15 @@ def test_load_change_is_described_as_an_estimate_of_the_peak(peak_count, text):
         demand = CacheDemand(used_token_count=9, running_count=running_count)
         estimator.record_view(time_s, PipelineView({}, (), False, {}, demand, True))
     assert f"The load estimate changed: a recent peak of {text}" in estimator.pop_change()
+
+
+@pytest.mark.parametrize(
+    ("last_rates", "expected_rate"),
+    [([50e6], 50e6), ([50e6, 100e6], 98e6), ([200e6], 101e6)],
+)
+def test_link_rate_falls_at_once_and_otherwise_follows_the_average(last_rates, expected_rate):
+    estimator = NetworkEstimator(PlannerParameters())
+    for time_s, rate in enumerate([100e6] * 60 + last_rates):
+        node = NodeView("a", 1, rate, False, frozenset(), frozenset(), {})
+        estimator.record_view(time_s, PipelineView({"a": node}, (), False, {}, CacheDemand(), True))
+    assert estimator.get_link_rate("a") == pytest.approx(expected_rate, rel=0.01)
