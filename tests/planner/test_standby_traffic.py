@@ -26,6 +26,16 @@ def test_a_throttled_node_keeps_its_standbys_if_the_others_can_hold_the_model():
     assert get_standby_layers(pool.run(100), "node-00")
 
 
+def test_a_throttled_node_in_a_full_pool_keeps_the_caches_of_its_own_layers():
+    """The other nodes have no room for all second copies, so some must be on node-03 anyway."""
+    pool = Pool([(1, 17)] * 6, 30, 128).run(60)
+    layers = {layer for layer, name in get_owners(pool.routes.decode).items() if name == "node-03"}
+    pool.throttle_node("node-03", 0.1)
+    pool.run(150)
+    assert "node-03" not in get_owners(pool.routes.decode).values()
+    assert len(layers & pool.nodes["node-03"].cached) >= len(layers) - 1
+
+
 def test_a_joiner_gets_no_more_second_copies_than_its_link_can_follow():
     pool = Pool([(1, 10)] * 12, 48, 100)
     pool.cost = scale_cost(COST, 0.5)

@@ -70,7 +70,7 @@ def place_replicas(
     standbys: Standbys = [{} for _ in range(copy_count - 1)]
     for rank, nodes in enumerate(standbys):
         placer.start_rank(rank)
-        for layer in placer.layers[::-1].tolist():
+        for layer in placer.list_layers():
             if (node := placer.place_copy(layer, rank)) is not None:
                 nodes[layer] = snapshot.model.nodes[node]
             if layer % LAYERS_PER_STEP == 0:
@@ -180,6 +180,18 @@ class _Placer:
         free_bytes = np.maximum(self._free_bytes, 0) * self._is_standby_node
         is_largest: BoolArray = free_bytes > free_bytes.sum() / 2
         return np.argsort(is_largest[self._owners], kind="stable")
+
+    def list_layers(self) -> list[int]:
+        """Return the layers in the order in which they get memory.
+
+        A throttled node's copy is made again only in memory that no other layer needs. Otherwise
+        that layer would be copied to the throttled node, which protects it no better.
+        """
+        is_standby = self._is_existing & ~self._snapshot.get_owner_masks(self._owners[None])[0]
+        is_standby &= self._is_standby_node[:, None]
+        is_degraded = self._snapshot.model.is_degraded
+        is_duplicate = is_standby[is_degraded].any(axis=0) > is_standby[~is_degraded].any(axis=0)
+        return sorted(self.layers[::-1].tolist(), key=is_duplicate.__getitem__)
 
     def start_rank(self, rank: int) -> None:
         self._read_s[:] = 0.0
