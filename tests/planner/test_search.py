@@ -141,6 +141,15 @@ def test_only_the_decode_route_waits_for_the_cache():
     assert (scores < -VIOLATION_PRICE / 2).tolist() == [False, True]
 
 
+def test_a_step_that_needs_a_transfer_loses_to_a_plan_that_lacks_memory():
+    snapshot = Pool([(1, 64), (0.1, 64)], 4, 8).run(20).planner._snapshot
+    snapshot = replace_nodes(snapshot, ["node-01"], loaded_layers=frozenset(), cache_backlogs={})
+    snapshot = replace_nodes(snapshot, ["node-00"], memory_bytes=int(snapshot.weight_bytes[0]))
+    plans = np.array([[[0, 0, 0, 0]] * 2, [[0, 0, 0, 1]] * 2])
+    running_score, unready_score = create_scorer(snapshot).score_plans(plans, False)[0]
+    assert running_score > unready_score + VIOLATION_PRICE
+
+
 def test_a_plan_whose_layers_have_no_room_for_a_second_copy_has_a_lower_score():
     snapshot = create_loaded_snapshot([1, 1], 8)
     memory_bytes = int(4 * snapshot.weight_bytes[0] + 8.5 * snapshot.cache_bytes)

@@ -14,6 +14,7 @@ from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
 VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
 LEAVING_RECEIVER_PRICE = 100 * VIOLATION_PRICE  # above the memory violations that one layer repairs
+UNREADY_PRICE = 10 * LEAVING_RECEIVER_PRICE  # a step that needs a transfer repairs nothing
 MAX_LEAVING_DELAY_PRICE = 0.2
 IDLE_COPY_PRICE_RATIO = 0.25
 WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
@@ -107,7 +108,7 @@ class PlanScorer:
             self.prices -= parameters.started_move_credit * (snapshot.is_started > is_running)
         else:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
-            self.prices += VIOLATION_PRICE * ~is_ready
+            self.prices += UNREADY_PRICE * ~is_ready
             self.prices[0] += parameters.lag_price_per_s * lags_s
         self.ready_s: FloatArray = self._link_s + self._disk_s
         if view.needs_recovery and view.stages and not snapshot.lost_end_layer:
