@@ -16,6 +16,7 @@ SHIFT_STEP_PRICE = 0.3  # the same for a shift; a step may lose that much until 
 RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse than a late drain
 EXCHANGE_OVERDUE_PRICE = VIOLATION_PRICE / 2  # instead if the pipeline has stopped for the drain
 SURVIVING_COPY_PRICE = 0.3  # of a cache without which the lost owners' return ends no replay
+MIN_LEAVING_HORIZON_RATIO = 0.15  # of `transition_horizon_s`, at the timeout of a leaving node
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 
@@ -71,6 +72,10 @@ def create_target_scorer(target: Target) -> PlanScorer:
         ]
     if snapshot.model.is_replay or target.mode is Mode.VACATING or snapshot.lost_end_layer:
         horizon_s = parameters.transition_horizon_s
+        if target.mode is Mode.VACATING:  # the nearer a timeout, the nearer the plan
+            is_vacated = (is_decode | is_prompt).any(axis=1) & ~snapshot.is_usable
+            remaining_ratio = 1 - target.get_leaving_ratios()[is_vacated].max(initial=0.0)
+            horizon_s *= max(remaining_ratio, MIN_LEAVING_HORIZON_RATIO)
     elif snapshot.has_impaired_owner:
         horizon_s = parameters.slowdown_horizon_s
     if not view.stages or not (view.demand.running_count or view.needs_recovery):
