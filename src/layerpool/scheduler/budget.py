@@ -98,6 +98,7 @@ class BudgetPolicy:
             + replay_weight * own.replay_token_count,
             prompt_weight=PROMPT_BACKLOG_WEIGHT * prompt_weight
             + replay_weight * demand.prompt.replay_token_count,
+            prompt_token_count=self._prompt_backlog.token_count,
         )
 
 

@@ -29,6 +29,8 @@ TRANSIT_WEIGHT = 1 / 300  # relative to a token gap, since each request has one 
 OVERFLOW_RATE_WEIGHT = 0.3  # each rise and fall of the gap idles stages
 MIN_OVERFLOW_RATIO = 1.3  # to the prefill that only the decode route can compute
 BACKLOG_DECAY_S = 8.0
+LONG_DRAIN_S = 20.0
+"""A backlog of this duration counts twice, since the long prompts wait for all of it."""
 CHUNK_TOKEN_COUNTS = np.geomspace(8, 512, 13)
 MIN_CHUNK_COST_RATIO, MAX_MIN_CHUNK_TOKENS = 2.0, 32
 """The smallest chunk's token cost over its fixed cost, unless that takes more tokens."""
@@ -53,14 +55,14 @@ class BacklogAverage:
     """Keeps single prompts from changing the gap, each rise of which idles the later stages."""
 
     def __init__(self) -> None:
-        self._waiting_count = self._token_count = 0.0
+        self._waiting_count = self.token_count = 0.0
 
     def update_weight(self, elapsed_s: float, demand: Demand) -> float:
         """Return the waiting requests times their tokens: over a rate, the sum of their delays."""
         weight = 1 - math.exp(-elapsed_s / BACKLOG_DECAY_S)
         self._waiting_count += weight * (demand.waiting_count - self._waiting_count)
-        self._token_count += weight * (demand.prefill_token_count - self._token_count)
-        return self._waiting_count * self._token_count
+        self.token_count += weight * (demand.prefill_token_count - self.token_count)
+        return self._waiting_count * self.token_count
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -71,6 +73,7 @@ class DelayCost:
     prefill: Demand  # of both routes
     decode_weight: float  # of the backlog that only the decode route can compute
     prompt_weight: float  # of the other backlog
+    prompt_token_count: float  # of that backlog
 
     @property
     def stream_weight(self) -> float:
@@ -93,6 +96,10 @@ class DelayCost:
         row, column = np.unravel_index(costs.argmin(), costs.shape)
         return Sizes(int(row) + 1, float(prefill_counts[row, column]))
 
+    def _predict_prompt_delays(self, token_s: FloatArray) -> FloatArray:
+        drain_ratios = self.prompt_token_count * token_s / LONG_DRAIN_S
+        return self.prompt_weight * token_s * (1 + drain_ratios**2)
+
     def _select_chunks(
         self, model: PromptModel, cycles: Cycles, prefill_counts: FloatArray, costs: FloatArray
     ) -> Sizes:
@@ -104,12 +111,12 @@ class DelayCost:
         )
         costs = costs + TRANSIT_WEIGHT * max(self.stream_weight, 1.0) * transit_s
         costs[1:][transit_s[1:] > MAX_TRANSIT_S] = np.inf
-        delays = self.prompt_weight * token_s
+        delays = self._predict_prompt_delays(token_s)
         _, row, column = np.unravel_index((costs + delays).argmin(), costs.shape)
         own_count = prefill_counts[row, column]
         overflow_rates = np.maximum(prefill_counts - own_count, 0.0) / cycles.queued_gap_s
         overflow_rates *= 1.0 if self.prefill.replay_token_count else OVERFLOW_RATE_WEIGHT
-        delays /= 1 + overflow_rates * token_s
+        delays = self._predict_prompt_delays(token_s / (1 + overflow_rates * token_s))
         index, row, column = np.unravel_index((costs + delays).argmin(), costs.shape)
         return Sizes(
             int(row) + 1,
