@@ -188,3 +188,28 @@ and returns it when the prompt route reaches it and is three times faster.
 
 In the same run, a short chunk that finished one new prompt started the next, although replays were waiting: the order was evaluated after removing the replays, which share no chunk with a prompt.
 Two replays advanced by 150 tokens in 30 s. The last stream now resumes after about 690 s instead of 735 s (simulated, one run each, with different plans).
+
+## The tail of the first token
+
+With short prompts first, few requests wait, so the backlog's weight was low and it grew to 40 s and more. The long prompts waited for all of it.
+The cost of a backlog is now multiplied by `1 + (drain time / 20 s)²`. Queue model, logged plans, one seed each:
+
+| Change, against the larger window | Work, 10 days | First token p50, p99 | The same at real size |
+| --- | --- | --- | --- |
+| **That factor** | -0.4 ± 0.2 | 0.99, 0.82 | +0.0; 4.9 s, 52 s instead of 71 s |
+| The same, and overflow's rate weighted 0.8 | -0.6 ± 0.2 | 1.08, 0.80 | -0.0; 4.9 s, 51 s |
+| A deadline of once the own tokens instead of twice (two seeds) | -0.2 ± 0.2 | 1.00, 1.00 | +0.1; p99 0.96 times |
+| A transit of up to 10 s instead of 6 s (two seeds) | +0.5 ± 0.3 | 0.99, 1.02 | +0.4; p99 0.95 times |
+
+The last row was left, because the chunks in flight would delay a cutover's settling by over 20 s.
+
+## Microbatches of equal time
+
+In a real run of memory-reclaim.toml, tokens arrived as a train: ten microbatches of 7 rows 22 ms apart, and then nothing for 160 ms. No microbatch passes another,
+so all follow the slowest one, and a replay had released the streams in the order of their lengths. A microbatch now takes rows by their predicted time.
+
+| Queue model | Work |
+| --- | --- |
+| memory-reclaim.toml without events, streams sorted by length, six seeds | +4.1 ± 0.5 |
+| The same in random order, three seeds | +0.5 ± 0.4 |
+| Eight random days | 0.0 ± 0.1 |

@@ -87,3 +87,20 @@ def test_prefill_writes_a_bounded_size_of_large_cache_entries(monkeypatch):
     pipeline.submit_request("long", prompt_length=2000)
     token_count = max(len(batch.token_ids) for batch in pipeline.issue_microbatches())
     assert token_count * manifest.cache_bytes_per_token == MAX_MICROBATCH_BYTES
+
+
+def test_streams_that_start_in_the_order_of_their_lengths_get_microbatches_of_equal_time():
+    pipeline, cost = Pipeline(), LayerCost(0.002, 0.0002, 0.0000002)
+    change_capacity(pipeline.scheduler, timing=PipelineTiming(cost, 1, 6, 0, 0, 0))
+    streams = [
+        pipeline.submit_request(str(index), prompt_length=length, max_tokens=5000)
+        for index, length in enumerate([10] * 48 + [3000] * 12)
+    ]
+    pipeline.run_until(lambda: all(stream.output_token_ids for stream in streams))
+    for stream in streams:
+        pipeline.scheduler.attach_request(pipeline.now_s, stream.request, [])
+    batches = pipeline.issue_microbatches()
+    assert {sequence for batch in batches for sequence in batch.sequences} == set(streams)
+    durations_s = [cost.predict_duration_s(len(b.rows), b.attended_token_count) for b in batches]
+    assert len(batches) > 3
+    assert max(durations_s) < 1.2 * sum(durations_s) / len(batches)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -20,7 +19,7 @@ PREFILL_RATIOS = np.array([0.0, *np.geomspace(1 / 200, 1, 24)])
 @dataclass(frozen=True)
 class Budget:
     microbatch_count: int = 1
-    decode_row_count: int = 1  # per microbatch
+    decode_row_count: float = 1.0  # per microbatch, of rows at `decode_position`
     layer_duration_s: float = 0.0  # prefill fills a microbatch up to this; 0 allows none
     predicted_gap_s: float = 0.0
     batch_token_count: float | None = None  # per microbatch; None: batch rows count as any other
@@ -28,6 +27,7 @@ class Budget:
     overflow_rate: float = 0.0  # tokens a second, of prompts that the prompt route accepts too
     chunk_token_count: float = 0.0  # of long prompts on the prompt route
     prompt_timing: PipelineTiming | None = None  # in the time that the decode route leaves
+    decode_position: float = 0.0  # the mean of the running streams
 
 
 class BudgetPolicy:
@@ -71,7 +71,7 @@ class BudgetPolicy:
             cost = replace(cost, decode_weight=0.0)
             total_sizes = cost.select_sizes(total, 0 * counts, share.gap_s)
             sizes = total_sizes._replace(has_overflow=sizes.has_overflow)
-        return _create_budget(timing, sizes, running_count, work, share)
+        return _create_budget(timing, sizes, decodes, work, share)
 
     def _create_cost(
         self,
@@ -103,11 +103,11 @@ class BudgetPolicy:
 
 
 def _create_budget(
-    timing: PipelineTiming, sizes: Sizes, running_count: int, work: Work, share: BatchShare
+    timing: PipelineTiming, sizes: Sizes, decodes: Work, work: Work, share: BatchShare
 ) -> Budget:
     """`work` has the decodes and the prefill of one cycle, without those of batch requests."""
     total = work.add_tokens(share.token_count, share.position)
-    count = sizes.microbatch_count
+    count, running_count = sizes.microbatch_count, decodes.token_count
     if timing.prefers_one_microbatch(count, *total):
         count = 1
     gap_s, prefill_count = timing.predict_cycle_s(count, *total), work.token_count - running_count
@@ -117,7 +117,7 @@ def _create_budget(
     spare_count = int(prefill_count >= 4 * count or gap_s > NORMAL_GAP_LIMIT_S)
     return Budget(
         count,
-        max(1, math.ceil(running_count / count) + spare_count),
+        running_count / count + spare_count,
         duration_s if prefill_count else 0.0,
         gap_s,
         share.token_count / count if share.token_count else None,
@@ -125,4 +125,5 @@ def _create_budget(
         prefill_count / gap_s if sizes.has_overflow else 0.0,
         sizes.chunk_token_count,
         sizes.prompt_timing,
+        decodes.attended_count / max(running_count, 1),
     )

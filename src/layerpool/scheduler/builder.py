@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Callable
-from itertools import islice
+from collections.abc import Callable, Iterable
+from itertools import chain, islice
 
 from msgspec.structs import astuple
 
@@ -12,6 +12,7 @@ from layerpool.models.interface import ModelManifest
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.messages import Row
 from layerpool.protocol.routes import Route
+from layerpool.scheduler.budget import Budget
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 from layerpool.scheduler.prompt_cache import PromptCacheLedger
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
@@ -36,6 +37,22 @@ def _estimate_header_bytes(row: Row) -> int:
         if sampling and (options := sampling.row_options):
             size_bytes += sum(len(value) for value in astuple(options) if isinstance(value, bytes))
     return size_bytes
+
+
+def _count_decode_rows(ready: Iterable[Sequence], budget: Budget, timing: PipelineTiming) -> int:
+    """Return how many of `ready` take about as long as the budget's rows, rounded up.
+
+    No microbatch passes another, so the slowest one sets the gap of all.
+    """
+    token_s = timing.cost.token_s + timing.total_hop_token_s / timing.total_factor + 1e-12
+    mean_s = token_s + timing.cost.context_s * budget.decode_position
+    row_count, free_count = 0, budget.decode_row_count + 0.5
+    for sequence in ready:
+        weight = (token_s + timing.cost.context_s * sequence.length) / mean_s
+        if row_count and weight / 2 >= free_count:
+            break
+        row_count, free_count = row_count + 1, free_count - weight
+    return row_count
 
 
 class MicrobatchBuilder:
@@ -65,9 +82,10 @@ class MicrobatchBuilder:
         """Add decodes and, if `batch.is_regular`, prefill and the share of batch requests."""
         budget = batch.budget
         is_limited = budget.batch_token_count is not None
-        self._add_decode_rows(batch, self._queues.ready, budget.decode_row_count)
-        if not is_limited:
-            self._add_decode_rows(batch, self._queues.ready_batch, budget.decode_row_count)
+        queues = [self._queues.ready, *([] if is_limited else [self._queues.ready_batch])]
+        row_count = _count_decode_rows(chain(*queues), budget, timing)
+        for ready in queues:
+            self._add_decode_rows(batch, ready, row_count)
         batch.decode_row_count = len(batch.rows)
         if budget.layer_duration_s and batch.is_regular:
             self._add_prefill_rows(
