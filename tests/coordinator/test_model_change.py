@@ -1,7 +1,9 @@
 """`layerpool change-model` on running pools of real processes."""
 
+import asyncio
 import shutil
 
+import aiohttp
 import pytest
 
 from layerpool.coordinator.policy import ModelIdentity, PoolPolicy
@@ -73,6 +75,33 @@ def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
             pool.run_command("change-model", first, "--data-directory", tmp_path / "c0")
             pool.start_coordinator(0, first)
             check_served_model(pool, access, first)
+
+
+async def test_every_request_gets_an_answer_during_a_model_change(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        first, second = create_model(pool, "first", 6), create_model(pool, "second", 4)
+        pool.start_coordinator(0, first)
+        pool.wait_for_log("c0", "Serving at")
+        access = pool.read_access()
+        pool.start_worker("desk-0", "--name", "desk-0", "--join", access["worker_token"])
+        check_served_model(pool, access, first)
+        url = f"http://127.0.0.1:{access['url'].rpartition(':')[2]}/v1/models"
+        headers, statuses = {"Authorization": f"Bearer {access['api_key']}"}, set()
+
+        async def poll_until_changed(force_close):
+            connector = aiohttp.TCPConnector(force_close=force_close)
+            async with aiohttp.ClientSession(connector=connector, headers=headers) as session:
+                while True:
+                    async with session.get(url) as response:
+                        statuses.add(response.status)
+                        if '"second"' in await response.text():
+                            return
+                    await asyncio.sleep(0.005)
+
+        arguments = ("change-model", second, "--data-directory", tmp_path / "c0")
+        change = asyncio.to_thread(pool.run_command, *arguments)
+        await asyncio.gather(change, poll_until_changed(True), poll_until_changed(False))
+        assert statuses <= {200, 503}
 
 
 def test_worker_follows_a_raised_context_limit(tmp_path):

@@ -52,6 +52,7 @@ from layerpool.desktop.operating_system import (
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.https import HttpsSettings
 from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.port import HttpPort
 from layerpool.gateway.server import serve_gateway
 from layerpool.migrations.runner import has_current_schema
 from layerpool.models.directory import ModelDirectory
@@ -113,9 +114,11 @@ async def serve_pool(
 
     async def serve_models(node: CoordinatorNode, https: HttpsSettings) -> None:
         nonlocal model
-        while True:
-            model = await prepare_pool_model(config, node.store, node.policies, model)
-            await _serve_model(config, node, model, https, report_ready)
+        port = HttpPort(Address(config.host, config.http_port), https.context)
+        async with port.listen():
+            while True:
+                model = await prepare_pool_model(config, node.store, node.policies, model)
+                await _serve_model(config, node, model, port, https, report_ready)
 
     data_directory = Path(config.data_directory)
     while True:
@@ -141,6 +144,7 @@ async def _serve_model(
     config: CoordinatorConfig,
     node: CoordinatorNode,
     model: Model,
+    port: HttpPort,
     https: HttpsSettings,
     report_ready: ReadyCallback,
 ) -> None:
@@ -170,10 +174,11 @@ async def _serve_model(
         node.store,
         model,
         api_keys,
-        Address(config.host, config.http_port),
+        port.address,
         https,
         pool_settings,
         Path(config.data_directory),
+        port=port,
         model_changed=model_changed,
         has_pool_model=lambda: has_pool_model(config, node.store, node.policies, model),
         store_gate=node.guard,
@@ -183,6 +188,7 @@ async def _serve_model(
     async def follow_model_change() -> None:
         await wait_for_model_change(config, node.policies, model)
         model_changed.set()
+        port.server = None
         await asyncio.sleep(MODEL_CHANGE_DELAY_S)
 
     access_file = _maintain_access_file(config, node, api_keys, report_ready)

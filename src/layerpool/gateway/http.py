@@ -95,10 +95,10 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         error.__traceback__ = error.__context__ = None
         if error.code in _COMPUTATION_ERROR_CODES and PROXY_RETRY_HEADER in request.headers:
             error = ApiError(500, error.code, str(error))  # a retry would compute it again
-        return _create_error_response(error)
+        return create_error_response(error)
     except LayerpoolError as error:
         status, code = _STATUS_AND_CODE.get(type(error), (400, "invalid_request"))
-        response = _create_error_response(ApiError(status, code, str(error)))
+        response = create_error_response(ApiError(status, code, str(error)))
         if isinstance(error, PoolUnavailableError) and error.end_unix_time_s:
             delay_s = math.ceil(error.end_unix_time_s - get_unix_time_s())
             response.headers["Retry-After"] = str(max(delay_s, RETRY_AFTER_S))
@@ -106,7 +106,7 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
     except web.HTTPClientError as error:
         message = f"{request.method} {request.path}: {error.reason}"
         code = error.reason.lower().replace(" ", "_")
-        return _create_error_response(ApiError(error.status, code, message))
+        return create_error_response(ApiError(error.status, code, message))
 
 
 def check_expect_header(handler: RequestHandler) -> RequestHandler:
@@ -116,14 +116,14 @@ def check_expect_header(handler: RequestHandler) -> RequestHandler:
         if request.headers.get("Expect", "").isascii():
             return await handler(request)
         error = ApiError(417, "expectation_failed", "the `Expect` header must be `100-continue`")
-        response = _create_error_response(error)
+        response = create_error_response(error)
         response.force_close()
         return response
 
     return handle_request
 
 
-def _create_error_response(api_error: ApiError) -> web.Response:
+def create_error_response(api_error: ApiError) -> web.Response:
     response = create_json_response({"error": api_error.to_json()}, api_error.status)
     response[ERROR_CODE] = api_error.code
     if api_error.status in (429, 503):

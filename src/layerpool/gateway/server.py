@@ -7,6 +7,7 @@ import logging
 import sys
 import traceback
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 
 from aiohttp import web
@@ -37,11 +38,11 @@ from layerpool.gateway.https import (
 )
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import create_authentication
-from layerpool.gateway.listener import Connections, open_listeners
 from layerpool.gateway.memory import reclaim_memory_forever
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.model_check import ModelCheck, create_model_check
 from layerpool.gateway.openai.parameters import MODEL_ALIAS, check_model_name
+from layerpool.gateway.port import HttpPort
 from layerpool.gateway.rejections import create_rejection_counter
 from layerpool.gateway.request_log import RequestLog
 from layerpool.gateway.requests.admission import Admissions
@@ -67,12 +68,13 @@ async def serve_gateway(
     settings: PoolSettings,
     data_directory: Path,
     *,
+    port: HttpPort | None = None,
     model_changed: asyncio.Event | None = None,
     has_pool_model: ModelCheck | None = None,
     store_gate: StoreGate | None = None,
     get_worker_token: Callable[[], str | None] = lambda: None,
 ) -> None:
-    """Serve until cancelled."""
+    """Serve until cancelled, on `port` if `address` is already open."""
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     model_name = model.manifest.name
     metrics = Metrics(model_name)
@@ -90,17 +92,18 @@ async def serve_gateway(
     public_paths = {"/health", *(route.path for route in public_routes)}
     if is_loopback(address.host):
         public_paths.add("/metrics")
-    connections = Connections(https.context)
+    is_port_open, port = port is not None, port or HttpPort(address, https.context)
     application = web.Application(
         middlewares=[
-            connections.close_anonymous,
+            port.close_when_detached,
+            port.connections.close_anonymous,
             end_started_response,
             create_rejection_counter(metrics),
             convert_errors,
             *([] if https.allows_plain_http else [require_https]),
             answer_preflight,
             *([create_store_gate(store_gate, public_paths)] if store_gate else []),
-            create_authentication(api_keys, public_paths, connections),
+            create_authentication(api_keys, public_paths, port.connections),
             *([create_model_check(has_pool_model)] if has_pool_model else []),
         ],
     )
@@ -129,19 +132,18 @@ async def serve_gateway(
     try:
         assert runner.server is not None
         runner.server.request_handler = check_expect_header(runner.server.request_handler)
-        with open_listeners(address) as listeners:
-            async with asyncio.TaskGroup() as tasks:
-                for listener in listeners:
-                    tasks.create_task(connections.accept_forever(listener, runner.server))
-                tasks.create_task(registry.supervise_forever())
-                tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
-                tasks.create_task(grants.charge_earlier_grants())
-                tasks.create_task(batches.supervise_forever())
-                tasks.create_task(event_streams.keep_alive_forever())
-                tasks.create_task(api_keys.synchronize_forever())
-                tasks.create_task(history.record_forever())
-                tasks.create_task(reclaim_memory_forever(runner.server))
+        port.server = runner.server
+        async with nullcontext() if is_port_open else port.listen(), asyncio.TaskGroup() as tasks:
+            tasks.create_task(registry.supervise_forever())
+            tasks.create_task(registry.follow_model_change(model_changed or asyncio.Event()))
+            tasks.create_task(grants.charge_earlier_grants())
+            tasks.create_task(batches.supervise_forever())
+            tasks.create_task(event_streams.keep_alive_forever())
+            tasks.create_task(api_keys.synchronize_forever())
+            tasks.create_task(history.record_forever())
+            tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
+        port.server = None
         registry.begin_shutdown()
         await runner.cleanup()
         admissions.close()
