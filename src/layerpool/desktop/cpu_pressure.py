@@ -20,6 +20,7 @@ CPU_SAMPLE_INTERVAL_S = 1.0
 MIN_FOREIGN_SHARE = 0.25
 MAX_IDLE_SHARE = 0.25
 MIN_WAIT_RATIO = 0.3  # of the threads' time in the run queue to their CPU time
+SIBLING_WAIT_RATIO = 2.0  # in addition, times the share of the cores that other nodes use
 MIN_WAIT_S = 0.008  # in addition; an idle worker's wake-ups take this long on a free core
 MIN_CONTENDED_SAMPLE_COUNT = 2  # in a row; a program's start is shorter than a move of layers
 MIN_RECOVERY_S = 30.0
@@ -76,17 +77,15 @@ def has_contention(previous: CpuCounters, current: CpuCounters) -> bool:
     """Whether other programs have filled the cores, and have not given way to the worker."""
     busy_s = _sum_increases(previous.busy_s, current.busy_s)
     idle_s = _sum_increases(previous.idle_s, current.idle_s)
-    foreign_s = busy_s - _sum_increases(previous.layerpool_s, current.layerpool_s)
-    min_wait_s = MIN_WAIT_S + MIN_WAIT_RATIO * _sum_increases(previous.run_s, current.run_s)
-    return (
-        foreign_s > MIN_FOREIGN_SHARE * (busy_s + idle_s)
-        and idle_s < MAX_IDLE_SHARE * (busy_s + idle_s)
-        and (
-            not any(current.run_s.values())
-            or _sum_increases(previous.wait_s, current.wait_s) > min_wait_s
-        )
-        and current.throttled_period_count <= previous.throttled_period_count
-    )
+    layerpool_s = _sum_increases(previous.layerpool_s, current.layerpool_s)
+    total_s = busy_s + idle_s
+    if busy_s - layerpool_s <= MIN_FOREIGN_SHARE * total_s or idle_s >= MAX_IDLE_SHARE * total_s:
+        return False
+    if not (run_s := _sum_increases(previous.run_s, current.run_s)):  # the system does not tell
+        return True
+    wait_ratio = MIN_WAIT_RATIO + SIBLING_WAIT_RATIO * max(layerpool_s - run_s, 0.0) / total_s
+    is_delayed = _sum_increases(previous.wait_s, current.wait_s) > MIN_WAIT_S + wait_ratio * run_s
+    return is_delayed and current.throttled_period_count <= previous.throttled_period_count
 
 
 def is_layerpool_command(arguments: list[str]) -> bool:
