@@ -64,16 +64,6 @@ def count_drafts(pool):
     return pipeline.drafted_token_count, pipeline.accepted_token_count
 
 
-async def measure_pools(pools, prompt, seed, arguments):
-    """Return each pool's outputs and rate."""
-    if not arguments.concurrent:
-        return [await measure_streams(pool, prompt, seed, arguments) for pool in pools]
-    for pool, cores in zip(pools, arguments.workers, strict=False):
-        for host in pool.spec.host_names:
-            pin_process(pool.get_pid(host), list(map(int, cores.partition(":")[0].split(","))))
-    return await asyncio.gather(*(measure_streams(p, prompt, seed, arguments) for p in pools))
-
-
 def run_rounds(pools, arguments):
     """Return the rates by kind of prompt and pool."""
     rates, names = defaultdict(list), list(pools)
@@ -81,8 +71,10 @@ def run_rounds(pools, arguments):
         names.append(names.pop(0))
         for kind, prompts in PROMPTS.items():
             counts = {name: count_drafts(pool) for name, pool in pools.items()}
-            ordered_pools, prompt = [pools[name] for name in names], prompts[index % len(prompts)]
-            results = asyncio.run(measure_pools(ordered_pools, prompt, index, arguments))
+            prompt = prompts[index % len(prompts)]
+            results = [
+                asyncio.run(measure_streams(pools[n], prompt, index, arguments)) for n in names
+            ]
             for name, (outputs, rate) in zip(names, results, strict=True):
                 rates[kind, name].append(rate)
                 drafted, accepted = map(int.__sub__, count_drafts(pools[name]), counts[name])
@@ -118,11 +110,6 @@ def parse_arguments():
     parser.add_argument("--output-tokens", type=int, default=96)
     parser.add_argument("--temperature", type=float, default=0.0)
     parser.add_argument("--body", type=json.loads, default={}, help="further request fields")
-    parser.add_argument(
-        "--concurrent",
-        action="store_true",
-        help="run the pools at once, each on one worker's cores, so that all see the same noise",
-    )
     parser.add_argument("--streams", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--first-round", type=int, default=0, help="3 to 5 were used for tuning")

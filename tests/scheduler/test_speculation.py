@@ -1,5 +1,7 @@
 """Drafts on a pipeline whose model repeats its prompt, or generates tokens that never recur."""
 
+import random
+
 import pytest
 
 from layerpool.planner.interface import PipelineTiming
@@ -9,6 +11,7 @@ from layerpool.protocol.messages import AcceptedDraft
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.speculation.lookup import NgramLookup
 from layerpool.scheduler.speculation.model_drafts import MAX_TIMEOUT_S, ModelDrafter
+from layerpool.scheduler.speculation.round_trips import RoundTripFit
 from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, change_capacity, create_request
 
 PERIOD = 10  # the length of a prompt
@@ -80,7 +83,7 @@ def test_draft_ends_at_the_grant():
 
 @pytest.mark.parametrize(
     ("fields", "stream_count", "prompt_length"),
-    [({"period": 10**6}, 1, 1), ({"token_s": 0.1}, 1, PERIOD), ({}, 40, PERIOD)],
+    [({"period": 10**6}, 1, 1), ({"token_s": 0.1}, 2, PERIOD), ({}, 40, PERIOD)],
     ids=["no token recurs", "a draft token costs as much as a row", "many streams"],
 )
 def test_nothing_is_drafted_without_a_gain(fields, stream_count, prompt_length):
@@ -91,14 +94,26 @@ def test_nothing_is_drafted_without_a_gain(fields, stream_count, prompt_length):
     assert not any(row.draft_count for row in pipeline.rows)
 
 
-@pytest.mark.parametrize("true_token_s", [0.001, 0.006])
-def test_round_trips_correct_the_predicted_cost_of_a_draft_token(true_token_s):
-    pipeline = DraftingPipeline(token_s=0.003, true_token_s=true_token_s)
-    pipeline.submit_request("a", max_tokens=300)
-    pipeline.run_until(lambda: len(pipeline.outputs.get("a", ())) > 200)
-    policy = pipeline.scheduler.speculator.policy
-    assert policy.token_s == pytest.approx(LAYER_COUNT * true_token_s, rel=0.1)
-    assert policy.cycle_s == pytest.approx(LAYER_COUNT * (0.01 + true_token_s), rel=0.1)
+@pytest.mark.parametrize(
+    ("token_s", "true_token_s"), [(0.003, 0.001), (0.001, 0.006), (0.1, 0.001)]
+)
+def test_round_trips_correct_the_predicted_cost_of_a_draft_token(token_s, true_token_s):
+    pipeline = DraftingPipeline(token_s=token_s, true_token_s=true_token_s)
+    for request_id in "abcd":
+        pipeline.submit_request(request_id, max_tokens=40)
+        pipeline.run_until_idle()
+    policy, expected = pipeline.scheduler.speculator.policy, true_token_s / (0.01 + true_token_s)
+    assert policy.token_s / policy.cycle_s == pytest.approx(expected, rel=0.15)
+
+
+def test_cost_of_a_draft_token_is_found_while_the_speed_changes():
+    generator, fit, base_s = random.Random(0), RoundTripFit(), 0.1
+    for _ in range(1000):
+        if generator.random() < 0.05:
+            base_s = generator.uniform(0.05, 0.3)
+        count, stall_s = generator.choice([0, 0, 1, 3]), 2.0 * (generator.random() < 0.02)
+        fit.record_round_trip(count, base_s * (1 + 0.2 * count) * generator.gauss(1, 0.1) + stall_s)
+    assert fit.estimate_ratio(prior_ratio=0.9) == pytest.approx(0.2, rel=0.15)
 
 
 def test_accepted_tokens_are_computed_again_after_a_new_plan():

@@ -4,7 +4,10 @@ from __future__ import annotations
 
 import math
 
+import numpy as np
+
 from layerpool.planner.interface import CacheDemand, PipelineTiming
+from layerpool.scheduler.cycles import FloatArray
 from layerpool.scheduler.limits import MIN_PREFILL_RATIO, get_gap_limit_s, get_stage_work_limit_s
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 from layerpool.scheduler.speculation.round_trips import RoundTripFit
@@ -13,6 +16,8 @@ MAX_DRAFT_COUNT = 8
 MAX_STREAM_COUNT = 32
 """More streams share the fixed cost of a microbatch already, and lookups would load the leader."""
 MAX_MIN_PROBABILITY = 0.8  # a higher one leaves too little for the errors of the predictions
+MAX_PRIOR_RATIO = 0.3
+"""Of one stream's draft token. A higher prediction could prevent the drafts that refute it."""
 AVERAGED_CYCLE_COUNT = 30
 
 
@@ -23,7 +28,6 @@ class DraftPolicy:
         self.max_count = 0  # of one draft; 0 while the pool is busy
         self.cycle_s = math.inf  # without drafts
         self.token_s = 0.0  # that one more token of each stream's draft adds to the cycle
-        self._timing: PipelineTiming | None = None  # while the load is light
         self._fits: dict[int, RoundTripFit] = {}  # by the bit length of a microbatch's row count
         self._mean_token_count = 1.0  # that a cycle adds to a stream
         self._mean_cycle_ratio = 1.0  # of that cycle's time to `cycle_s`
@@ -36,27 +40,29 @@ class DraftPolicy:
     def update_costs(
         self, timing: PipelineTiming | None, demand: CacheDemand, microbatch_count: int
     ) -> None:
-        is_light = not demand.waiting_count and 0 < demand.running_count <= MAX_STREAM_COUNT
-        self.max_count, self._timing = 0, timing if is_light else None
-        if not (timing and is_light):
+        self.max_count, stream_count = 0, demand.running_count
+        if not timing or demand.waiting_count or not 0 < stream_count <= MAX_STREAM_COUNT:
             return
-        count = min(microbatch_count, demand.running_count)
-        base_factor, added_factor = self._get_fit(demand.running_count // count).compute_factors()
+        count, cost = min(microbatch_count, stream_count), timing.cost
+        position = demand.context_token_count / stream_count
 
-        def predict_times_s(draft_count: int) -> tuple[float, float]:
-            """Return the cycle, and the busiest node's part of it."""
-            work = [
-                n * (1 + draft_count) for n in (demand.running_count, demand.context_token_count)
-            ]
-            layer_s = timing.cost.predict_duration_s(work[0] / count, work[1] / count)
-            return timing.predict_cycle_s(count, *work), count * timing.bottleneck_factor * layer_s
+        def predict_times_s(draft_count: int) -> FloatArray:
+            """Return the cycle, its part on the busiest node, and a lone microbatch's latency."""
+            size = stream_count * (1 + draft_count) / count
+            cycle_s = timing.predict_cycle_s(count, count * size, count * size * position)
+            layer_s = cost.predict_duration_s(size, size * position)
+            latency_s = timing.predict_cycle_s(1, size, size * position)
+            return np.array([cycle_s, count * timing.bottleneck_factor * layer_s, latency_s])
 
-        base_times_s = predict_times_s(0)
-        self.cycle_s, stage_s = (max(base_factor * time_s, 1e-9) for time_s in base_times_s)
-        self.token_s, stage_token_s = (
-            max(added_factor * (time_s - base_s) / MAX_DRAFT_COUNT, 1e-12)
-            for time_s, base_s in zip(predict_times_s(MAX_DRAFT_COUNT), base_times_s, strict=True)
+        base_s = np.maximum(predict_times_s(0), 1e-9)
+        added_s = np.maximum((predict_times_s(MAX_DRAFT_COUNT) - base_s) / MAX_DRAFT_COUNT, 1e-12)
+        predicted_ratio = added_s[-1] / base_s[-1]
+        prior_ratio = min(predicted_ratio, MAX_PRIOR_RATIO if stream_count == 1 else 1.0)
+        added_s *= (
+            self._get_fit(stream_count // count).estimate_ratio(prior_ratio) / predicted_ratio
         )
+        self.cycle_s, stage_s, _ = base_s.tolist()
+        self.token_s, stage_token_s, _ = added_s.tolist()
         if self.token_s <= MAX_MIN_PROBABILITY * self.cycle_s:
             # The limits of prefill, which keep every pause after a slowdown or a crash below 3 s.
             cycle_s = self.cycle_s
@@ -67,15 +73,9 @@ class DraftPolicy:
 
     def record_round_trip(self, batch: IssuedMicrobatch, duration_s: float) -> None:
         """`batch` has had the pipeline to itself."""
-        if self._timing and batch.decode_row_count == len(batch.rows):
-            token_count, attended_count = len(batch.token_ids), batch.attended_token_count
-            known_ratio = 1 - sum(row.draft_count for row in batch.rows) / token_count
-            base_s, predicted_s = (
-                max(self._timing.predict_cycle_s(1, token_count * r, attended_count * r), 1e-9)
-                for r in (known_ratio, 1)
-            )
-            fit = self._get_fit(len(batch.rows))
-            fit.record_round_trip(predicted_s / base_s - 1, duration_s / base_s)
+        if 0 < batch.decode_row_count == len(batch.rows) <= MAX_STREAM_COUNT:
+            draft_count = len(batch.token_ids) / len(batch.rows) - 1
+            self._get_fit(len(batch.rows)).record_round_trip(draft_count, duration_s)
 
     def select_tokens(self, probabilities: list[float]) -> tuple[int, float]:
         """Return how many tokens of a proposal are worth their time, and their gain in tokens."""

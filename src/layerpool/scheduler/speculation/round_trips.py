@@ -1,50 +1,46 @@
-"""Corrects the predicted cost of draft tokens by the round trips of the rows that had them.
+"""Measures the cost of a draft token, as a share of a round trip without drafts.
 
 The planner's cost is linear, but a real kernel hides a few tokens behind the reading of its
-weights. So the first draft tokens can cost half as much as it predicts.
+weights, so its prediction errs by a factor of 2 either way. See journal/speculation.md.
 """
 
 from __future__ import annotations
 
 from dataclasses import dataclass
 
-AVERAGED_SAMPLE_COUNT = 200
-PRIOR_VARIANCE = 0.15  # the sum of squares that the prediction's own shape counts as
-MAX_DEVIATION_RATIO = 1.5  # of one sample from the fit; a stall is no cost of its draft
-MIN_SLOPE_RATIO, MAX_SLOPE_RATIO = 0.25, 4.0
+DECAY = 1 - 1 / 300  # for each round trip
+PRIOR_WEIGHT = 3.0  # in pairs of round trips that differ by one draft token
+MAX_DURATION_RATIO = 1.5  # beyond what the difference of two drafts can explain
+MIN_COST_RATIO = 0.01
 
 
 @dataclass
 class RoundTripFit:
-    """A least-squares line through the recent round trips, over their predicted added time.
+    """Solves `duration = base * (1 + ratio * draft_count)` for consecutive round trips.
 
-    Both are multiples of the predicted round trip without drafts.
+    Each pair has its own base, so a change of a node's speed or of the context disturbs only one.
     """
 
-    count: int = 0
-    mean_added: float = 0.0
-    mean_measured: float = 1.0
-    variance: float = 0.0
-    covariance: float = 0.0
+    last_count: float = 0.0
+    last_duration_s: float = 0.0
+    numerator: float = 0.0
+    denominator: float = 0.0
 
-    def record_round_trip(self, added: float, measured: float) -> None:
-        if self.count:
-            base_factor, added_factor = self.compute_factors()
-            expected = base_factor + added_factor * added
-            measured = min(measured, MAX_DEVIATION_RATIO * expected)
-        self.count = min(self.count + 1, AVERAGED_SAMPLE_COUNT)
-        weight = 1 / self.count
-        added_error, measured_error = added - self.mean_added, measured - self.mean_measured
-        self.mean_added += weight * added_error
-        self.mean_measured += weight * measured_error
-        self.variance = (1 - weight) * (self.variance + weight * added_error**2)
-        self.covariance = (1 - weight) * (self.covariance + weight * added_error * measured_error)
-
-    def compute_factors(self) -> tuple[float, float]:
-        """Return the factors of the predicted time without drafts, and of what they add."""
-        ratio = max(self.mean_measured / (1 + self.mean_added), 1e-3)
-        slope = (self.count * self.covariance + PRIOR_VARIANCE * ratio) / (
-            self.count * self.variance + PRIOR_VARIANCE
+    def record_round_trip(self, draft_count: float, duration_s: float) -> None:
+        """`draft_count` is the mean of the microbatch's rows."""
+        (short_count, short_s), (long_count, long_s) = sorted(
+            [(self.last_count, self.last_duration_s), (draft_count, duration_s)]
         )
-        slope = min(max(slope, MIN_SLOPE_RATIO * ratio), MAX_SLOPE_RATIO * ratio)
-        return max(self.mean_measured - slope * self.mean_added, ratio / MAX_SLOPE_RATIO), slope
+        self.last_count, self.last_duration_s = draft_count, duration_s
+        self.numerator *= DECAY
+        self.denominator *= DECAY
+        max_ratio = MAX_DURATION_RATIO * (1 + long_count) / (1 + short_count)
+        if short_s / MAX_DURATION_RATIO < long_s < max_ratio * short_s:  # otherwise, a stall
+            weight = (long_count - short_count) / (short_s + long_s) * 2
+            self.numerator += weight * (long_s - short_s)
+            self.denominator += weight * (short_s * long_count - long_s * short_count)
+
+    def estimate_ratio(self, prior_ratio: float) -> float:
+        numerator = self.numerator + PRIOR_WEIGHT * prior_ratio
+        ratio = numerator / max(self.denominator + PRIOR_WEIGHT, 1e-9)
+        return min(max(ratio, MIN_COST_RATIO), 1.0)
