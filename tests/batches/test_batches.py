@@ -174,7 +174,7 @@ async def test_a_failed_line_is_not_charged(user, gateway):
 
 async def test_an_unexpected_error_fails_only_its_line(user, gateway):
     encode_text = gateway.model.tokenizer.encode
-    gateway.model.tokenizer.encode = lambda text: encode_text(text) if text == "abc" else 1 / 0
+    gateway.model.tokenizer.encode = lambda text, _: encode_text(text) if text == "abc" else 1 / 0
     lines = [create_line(0, prompt="x"), create_line(1)]
     _, answers, errors = await user.read_results(await user.create_batch(lines))
     assert (list(answers), errors["r0"]["response"]["status_code"]) == (["r1"], 500)
