@@ -59,6 +59,7 @@ the page does not show, and each pipeline adds up to 100 moves. `Prefer: return=
 | 1,200 files with 1 to 20 flipped bits | 770 were repaired, and 429 stayed usable without a repair. In one, a changed schema had ten columns, and the repair failed. | Skip rows of another width |
 | Three real coordinators, one killed | The 5 s of the ledger's failover read "This coordinator cannot write to the pool's store" | A message of its own, with the coordinator's name |
 | The same, all killed | Five translucent bands added up to brown | Opaque bands in a fixed order |
+| A throttle with rebalancing off | `status` showed the desktop as slow, and the history did not | The leaders report the same judgement; "rebalancing was off" is an event |
 | A synthetic week | Every slow period at noon was "a burst", against the night's load | Compare with the points just before |
 | Reading the store's handling of a full disk | The history would have used the reserve that the store releases | Record nothing below 50 MB |
 

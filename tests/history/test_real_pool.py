@@ -6,6 +6,7 @@ import json
 import aiohttp
 
 from layerpool.client import AsyncClient
+from layerpool.transport.tasks import run_in_background
 
 PROMPT, TOKEN_COUNT = "a confidential prompt", 25
 
@@ -60,3 +61,23 @@ async def test_history_outlives_its_coordinator_and_returns_to_it(start_pool):
         path.write_bytes(b"damaged" * 1000)
     pool.start_host("coordinator-0")
     await wait_for_history(pool, pool.urls[0], is_complete)
+
+
+async def test_slow_desktop_is_recorded_while_rebalancing_is_off(start_pool):
+    pool = start_pool(workers=2)
+    pool.admin.set_rebalancing(False)
+    name = pool.get_status().pipelines[0].stages[0].node
+    pool.throttle_host(name, 0.1)
+
+    async def generate_forever():
+        async with AsyncClient(pool.urls, pool.api_key) as client:
+            while True:
+                body = {"prompt": PROMPT, "max_tokens": 1000, "ignore_eos": True}
+                async for _ in client.stream_completion(body):
+                    pass
+
+    async with run_in_background(generate_forever()):
+        history = await wait_for_history(
+            pool, pool.urls[0], lambda x: has_event(x, "desktop_slow", name)
+        )
+    assert has_event(history, "rebalancing_off")

@@ -54,8 +54,10 @@ def list_key_conditions(waits: FirstTokenWaits, api_keys: ApiKeys, coordinator: 
 
 
 def list_pool_conditions(
-    reports: list[CoordinatorReport], nodes: list[NodeStatus]
+    reports: list[CoordinatorReport], nodes: list[NodeStatus], is_rebalancing_enabled: bool
 ) -> Iterator[Fact]:
+    if not is_rebalancing_enabled:
+        yield Fact("rebalancing_off", "")
     states = {x.pipeline_id: x.load.state for report in reports for x in report.pipelines}
     if "serving" in states.values():  # otherwise the pool's outage has the cause
         for pipeline_id, state in states.items():

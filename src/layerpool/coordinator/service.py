@@ -303,7 +303,9 @@ class Coordinator:
         if is_settled or not is_ready:
             nodes, outage, _ = self._monitor.describe_pool(self._state, reports, {})
             if is_settled and not self._silence.is_reconnecting:
-                conditions += list_pool_conditions(reports, nodes)
+                conditions += list_pool_conditions(
+                    reports, nodes, self._state.is_rebalancing_enabled
+                )
             if not is_ready:
                 conditions.append(describe_outage(outage, name))
         cutovers = [x for leader in self._leaders.values() for x in leader.take_new_cutovers()]

@@ -193,7 +193,8 @@ class PipelineController:
         return self.placement.planner.is_searching()
 
     def list_degraded_names(self) -> list[str]:
-        return list(filter(self.placement.planner.is_degraded, self.members.connected))
+        slowdowns = self.placement.slowdowns  # they also apply while rebalancing is off
+        return [name for name in self.members.connected if slowdowns.describe_speed(name, 1.0)[1]]
 
     def describe_health(self, now_s: float) -> dict[str, MemberHealth]:
         members = self.members

@@ -17,6 +17,7 @@ EventKind = Literal[
     "desktop_down",
     "desktop_excluded",
     "desktop_paused",  # for any `DrainReason`
+    "rebalancing_off",
     "key_waiting",  # `value` is the peak count of the key's requests without a first token
     "move",  # `value` is the layer count
 ]

@@ -20,6 +20,7 @@ const EVENT_KINDS = { // the filter's value, the CSS class, and the title
   desktop_down: ["desktops", "bad", ({ subject }) => `${subject} was down`],
   desktop_excluded: ["desktops", "bad", ({ subject }) => `${subject} was excluded`],
   desktop_paused: ["desktops", "muted", ({ subject }) => `${subject} was out of service`],
+  rebalancing_off: ["desktops", "muted", () => "Rebalancing was off"],
   key_waiting: ["queues", "", ({ subject, value }) =>
     `Up to ${formatCount(value, "request")} of the key “${subject}” waited`],
   move: ["moves", "", ({ value }) => `${formatCount(value, "layer")} moved`],

@@ -88,7 +88,7 @@ function listCauses(points, events, startS, loadCauses) {
     .filter((event) => event.kind === kind && event.start_unix_time_s >= minStartS).map((event) => event.subject))];
   const formatSubjects = (kind, text, minStartS = startS - CAUSE_LEAD_S) => {
     const names = listNames(kind, minStartS);
-    return names.length > 0 && `${formatNames(names)} ${text}.`;
+    return names.length > 0 && `${formatNames(names.sort())} ${text}.`;
   };
   const [slowCount, moveCount] = [getMaximum(points, "max_slow_count"), getTotal(points, "move_count")];
   const namedCount = sum(["desktop_slow", "desktop_busy"].map((kind) => listNames(kind, -Infinity).length));
@@ -107,6 +107,7 @@ function listCauses(points, events, startS, loadCauses) {
         formatSubjects("desktop_busy", "gave way to other programs", -Infinity),
         formatSubjects("desktop_slow", "ran below the usual speed", -Infinity),
       ]),
+    events.some(({ kind }) => kind === "rebalancing_off") && "Rebalancing was off.",
     moveCount > 0 && `Layers moved ${moveCount === 1 ? "once" : `${formatNumber(moveCount)} times`}.`,
   ].filter(Boolean);
 }
