@@ -15,6 +15,8 @@ import random
 import statistics
 import tempfile
 import time
+from collections import Counter
+from functools import partial
 from pathlib import Path
 
 import aiohttp
@@ -33,6 +35,8 @@ from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.monitor import is_settled
+
+PERIOD_S = 20  # of the throughputs that show how the pool settles
 
 
 @contextlib.contextmanager
@@ -69,7 +73,8 @@ def start_pool(model_path, worker_texts, memory_bytes=None, coordinator_argument
 
 async def run_load(pool, load, warm_up_s, duration_s):
     """The clients' first requests have uneven lengths, so that they do not stay in step."""
-    start_s = time.perf_counter() + warm_up_s
+    first_s = time.perf_counter()
+    start_s = first_s + warm_up_s
     end_s, records, generator = start_s + duration_s, [], random.Random()
 
     async def run_client(session, index):
@@ -95,6 +100,7 @@ async def run_load(pool, load, warm_up_s, duration_s):
     if load.stream_count == 1:  # whole requests only, which nothing else affects
         records = [record for record in records if record.chunk_times_s[-1] > start_s]
         start_s, end_s = records[0].sent_s, records[-1].chunk_times_s[-1]
+    periods = Counter((t - first_s) // PERIOD_S for r in records for t in r.chunk_times_s)
     times_s = [[t for t in record.chunk_times_s if start_s <= t <= end_s] for record in records]
     times_s = [times for times in times_s if times]
     delays_s = [r.chunk_times_s[0] - r.sent_s for r in records if start_s <= r.sent_s < end_s]
@@ -103,6 +109,10 @@ async def run_load(pool, load, warm_up_s, duration_s):
         / sum(t[-1] - t[0] for t in times_s),
         "total_tokens_per_s": sum(map(len, times_s)) / (end_s - start_s),
         "first_token_s": statistics.mean(delays_s),
+        "period_tokens_per_s": [
+            round(periods[index] / PERIOD_S, 1)
+            for index in range(int((end_s - first_s) / PERIOD_S))
+        ],
         "request_count": len(delays_s),
         "stages": [
             " ".join(f"{stage.node}:{len(stage.layers)}" for stage in stages)
@@ -119,15 +129,21 @@ def read_core_times_s(worker_texts):
 
 
 def run_round(pool, probed_pool, load, durations_s, worker_texts):
-    """Estimate right before the run, since the speed of a shared machine changes."""
+    """Estimate right before the run, and after it to show how the machine's speed has changed."""
     start_steal_s, start_total_s = read_core_times_s(worker_texts)
     manifest, access = pool.model.manifest, PoolAccess(probed_pool.urls, probed_pool.admin_key)
-    capacity = access.send_request("POST", "/admin/probe", msgspec.to_builtins(manifest), 90)
+    probe_pool = partial(
+        access.send_request, "POST", "/admin/probe", msgspec.to_builtins(manifest), 90
+    )
+    capacity = probe_pool()
     probe_steal_s, probe_total_s = read_core_times_s(worker_texts)
     measured = asyncio.run(run_load(pool, load, *durations_s))
     steal_s, total_s = read_core_times_s(worker_texts)
-    estimate = estimate_pool(manifest, msgspec.convert(capacity, PoolCapacity), load)
-    estimated = msgspec.to_builtins(estimate.loaded)
+    later_capacity = probe_pool()
+    estimated, later_estimated = (
+        msgspec.to_builtins(estimate_pool(manifest, msgspec.convert(x, PoolCapacity), load).loaded)
+        for x in (capacity, later_capacity)
+    )
     return {
         "model": pool.spec.model_path.name,
         "workers": worker_texts,
@@ -135,9 +151,12 @@ def run_round(pool, probed_pool, load, durations_s, worker_texts):
         "probe_steal_ratio": (probe_steal_s - start_steal_s) / (probe_total_s - start_total_s),
         "run_steal_ratio": (steal_s - probe_steal_s) / (total_s - probe_total_s),
         "ratios": {key: estimated[key] / measured[key] for key in estimated if key in measured},
+        "later_ratios": {
+            key: x / measured[key] for key, x in later_estimated.items() if key in measured
+        },
         "estimated": estimated,
         "measured": measured,
-        "capacity": capacity,
+        "capacities": [capacity, later_capacity],
     }
 
 
@@ -153,7 +172,7 @@ def main():
     parser.add_argument("--output-tokens", type=int, default=64)
     durations = {"type": float, "nargs": 2, "metavar": ("WARM_UP", "WINDOW")}
     parser.add_argument("--single-s", default=(10, 10), **durations)
-    parser.add_argument("--loaded-s", default=(20, 30), **durations)
+    parser.add_argument("--loaded-s", default=(120, 60), **durations)
     parser.add_argument(
         "--synthetic", action="store_true", help="estimate on a pool that serves a synthetic model"
     )
