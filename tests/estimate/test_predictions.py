@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from layerpool.errors import LayerpoolError
+from layerpool.estimate import speeds
 from layerpool.estimate.costs import interpolate_curve
 from layerpool.estimate.pool import estimate_pool
 from layerpool.estimate.queueing import RequestLoad
@@ -143,3 +144,19 @@ def test_pool_without_measurements_is_an_error():
     capacity = msgspec.structs.replace(create_capacity([]), omitted_workers={"desk-0": "drained"})
     with pytest.raises(LayerpoolError, match="no worker that may own layers; desk-0 is drained"):
         estimate_pool(MANIFEST, capacity, LOAD)
+
+
+@pytest.mark.parametrize(
+    ("worker_count", "load", "route_count"),
+    [(2, RequestLoad(64, 100, 200), 1), (4, RequestLoad(8, 1000, 200), 2)],
+)
+def test_prompt_route_counts_only_with_a_clear_gain(monkeypatch, worker_count, load, route_count):
+    route_counts, count_waiting_requests = [], speeds.count_waiting_requests
+
+    def record_timings(timings, load):
+        route_counts.append(len(timings))
+        return count_waiting_requests(timings, load)
+
+    monkeypatch.setattr(speeds, "count_waiting_requests", record_timings)
+    estimate_load([create_costs()] * worker_count, load)
+    assert route_counts == [route_count]

@@ -22,6 +22,7 @@ from layerpool.scheduler.prompt_route import predict_bottleneck_s
 JOB_OVERHEAD_S = 0.0013  # of the event loop for each job; see journal/single-stream.md
 REQUEST_OVERHEAD_S = 0.06  # HTTP, the admission and the handover; see journal/capacity-estimate.md
 SEARCH_COUNT = 2  # the size of a microbatch depends on the plan, and the plan on its cost
+MIN_PROMPT_ROUTE_GAIN = 0.05  # below it, pools mostly serve on one route; see capacity-estimate.md
 
 
 class Speeds(msgspec.Struct, frozen=True, kw_only=True):
@@ -117,6 +118,9 @@ def _predict_loaded_times_s(
 ) -> tuple[float, float]:
     """Return the token gap and the first-token time."""
     model, routes = plan
+    cycles_s = [model.predict_routes(x).cycle_s for x in (routes, Routes(routes.decode))]
+    if cycles_s[1] < (1 + MIN_PROMPT_ROUTE_GAIN) * cycles_s[0]:
+        routes = Routes(routes.decode)
     timings = model.get_timings(routes, np.ones(len(model.nodes)))
     waiting_count = count_waiting_requests(timings, load)
     # The cycle of a plan with a prompt route allows for the streams that wait for it.
