@@ -20,17 +20,17 @@ def select_names(members, previous_names=()):
 
 
 def test_member_stays_if_its_remaining_speed_is_needed():
-    assert select_names(create_members(2, 1, speed=0.3)) == set()
+    assert select_names(create_members(3, 1, speed=0.3)) == set()
     assert select_names(create_members(2, 1, speed=0.1)) == {"d00"}
     assert select_names(create_members(1, 1, speed=0.1)) == set()
 
 
-def test_member_leaves_before_its_slowdown_is_measured():
-    assert select_names(create_members(4, 1)) == {"d00"}
+def test_member_that_takes_half_of_its_users_cpu_leaves_more_readily():
+    assert select_names(create_members(3, 1, speed=0.5)) == {"d00"}
 
 
 def test_few_members_leave_if_all_are_busy():
-    assert len(select_names(create_members(24, 24, speed=0.1))) == 3
+    assert len(select_names(create_members(24, 24, speed=0.1))) == 2
     assert select_names(create_members(4, 4, speed=0.1)) == set()
 
 
@@ -47,7 +47,7 @@ def test_member_leaves_only_with_room_for_second_copies_and_returns_with_hystere
 
 
 def test_spared_member_is_not_exchanged_for_a_slower_one():
-    members = create_members(4, 2, speed=0.3)
+    members = create_members(5, 2, speed=0.3)
     members["d00"] = members["d00"]._replace(speed=0.25)
     assert select_names(members) == {"d00"}
     assert select_names(members, {"d01"}) == {"d01"}

@@ -8,8 +8,12 @@ from typing import NamedTuple
 from layerpool.models.interface import ModelManifest
 from layerpool.planner.packing import can_hold_model
 
-MAX_YIELDING_SPEED_RATIO = 0.3
-"""Of a yielding member's healthy speed. Whatever it gets beyond that, it takes from its user."""
+MAX_YIELDING_SPEED_RATIO = 0.4
+"""Of a yielding member's healthy speed. A faster one competes with its user's programs as an equal.
+
+It then counts with `NOMINAL_SPEED_RATIO`, since the rest of its speed is taken from those programs.
+"""
+NOMINAL_SPEED_RATIO = 0.2
 
 
 class Margins(NamedTuple):
@@ -17,8 +21,8 @@ class Margins(NamedTuple):
     cache_ratio: float  # copies of the desired cache that the other members must have room for
 
 
-LEAVING_MARGINS = Margins(speed_share=0.14, cache_ratio=2.5)  # P5 allows a loss of 20% in all
-RETURNING_MARGINS = Margins(speed_share=0.2, cache_ratio=1.75)
+LEAVING_MARGINS = Margins(speed_share=0.1, cache_ratio=2.5)  # P5 allows a loss of 20% in all
+RETURNING_MARGINS = Margins(speed_share=0.13, cache_ratio=1.75)
 
 
 class Contribution(NamedTuple):
@@ -29,8 +33,9 @@ class Contribution(NamedTuple):
 
     @property
     def available_speed(self) -> float:
-        ratio = MAX_YIELDING_SPEED_RATIO * self.slowdown if self.is_yielding else 1.0
-        return self.speed * min(ratio, 1.0)
+        if self.is_yielding and self.slowdown * MAX_YIELDING_SPEED_RATIO < 1:
+            return self.speed * self.slowdown * NOMINAL_SPEED_RATIO
+        return self.speed
 
 
 def select_spared_names(
