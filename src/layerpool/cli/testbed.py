@@ -59,6 +59,8 @@ def start_pool(
     cutover_mode: CutoverOption = None,
     use_namespaces: NamespacesOption = True,
     prefix_reuse: PrefixReuseOption = True,
+    speculation: Annotated[bool, typer.Option(help="Passed to the coordinators.")] = True,
+    draft_model: Annotated[str | None, typer.Option(help="Passed to the coordinators.")] = None,
 ) -> None:
     """Start a whole pool on this machine, and serve until interrupted."""
     from layerpool.testbed.hosts.launcher import interrupt_on_termination
@@ -76,6 +78,8 @@ def start_pool(
         cutover_mode,
         use_namespaces=use_namespaces,
         prefix_reuse=prefix_reuse,
+        speculation=speculation,
+        draft_model=draft_model,
     )
     with interrupt_on_termination(), contextlib.suppress(KeyboardInterrupt):
         spec = create_up_spec(scenario, model, worker_count or 4, options, state_directory)

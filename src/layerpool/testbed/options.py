@@ -25,3 +25,5 @@ class PoolOptions:
     throttle_method: ThrottleMethod = ThrottleMethod.AUTO
     use_namespaces: bool = True
     prefix_reuse: bool = True
+    speculation: bool = True
+    draft_model: str | None = None

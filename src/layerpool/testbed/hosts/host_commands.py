@@ -40,10 +40,13 @@ class HostCommands:
             "--pipeline-count": options.pipeline_count,
             "--standby-mode": options.standby_mode,
             "--cutover-mode": options.cutover_mode,
+            "--draft-model": options.draft_model,
         }
         arguments = [str(part) for item in values.items() if item[1] for part in item]
         if not options.prefix_reuse:
             arguments.append("--no-prefix-reuse")
+        if not options.speculation:
+            arguments.append("--no-speculation")
         if spec.coordinator_count > 1:
             arguments.append("--replicated")
             if join_token is not None:
