@@ -11,6 +11,7 @@ from layerpool.protocol.messages import AcceptedDraft
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.speculation.lookup import NgramLookup
 from layerpool.scheduler.speculation.model_drafts import MAX_TIMEOUT_S, ModelDrafter
+from layerpool.scheduler.speculation.policy import MAX_DRAFT_COUNT
 from layerpool.scheduler.speculation.round_trips import RoundTripFit
 from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, change_capacity, create_request
 
@@ -37,7 +38,7 @@ class DraftingPipeline(Pipeline):
         self.scheduler.validate_state()
 
     def run_until_draft(self):
-        self.run_until(lambda: self.rows and self.rows[-1].draft_count > 1)
+        self.run_until(lambda: self.rows and self.rows[-1].draft_count == MAX_DRAFT_COUNT)
 
 
 @pytest.mark.parametrize(
@@ -66,12 +67,13 @@ def test_repetitive_output_takes_few_rows_and_ends_at_max_tokens():
     assert sum(row.token_count for row in pipeline.rows) == PERIOD + 199  # nothing twice
 
 
-def test_stop_token_inside_a_draft_ends_the_output():
+@pytest.mark.parametrize("stop_id", range(50, 59))
+def test_stop_token_at_any_index_of_a_draft_ends_the_output(stop_id):
     pipeline = DraftingPipeline(period=100)
-    pipeline.submit_request("a", prompt_length=100, max_tokens=200, stop_token_ids=(50,))
+    pipeline.submit_request("a", prompt_length=100, max_tokens=200, stop_token_ids=(stop_id,))
     pipeline.run_until_idle()
-    assert pipeline.outputs["a"] == list(range(51))
-    assert pipeline.rows[-1].token_index + pipeline.rows[-1].draft_count > 50
+    assert pipeline.outputs["a"] == list(range(stop_id + 1))
+    assert pipeline.rows[-1].draft_count == MAX_DRAFT_COUNT
 
 
 def test_draft_ends_at_the_grant():

@@ -279,7 +279,7 @@ class Scheduler:
         if batch := self._in_flight.record_result(microbatch_id, end_layer, token_ids, route):
             batch.residence_s = residence_s
             self._issuer.record_round_trip(now_s, batch, end_layer)
-            if len(self.in_flight) == 1:
+            if len(batch.rows) == len(self.admitted):
                 self.speculator.policy.record_round_trip(batch, now_s - batch.issued_s)
 
     def complete_handovers(self, now_s: float, stages: tuple[Stage, ...]) -> None:

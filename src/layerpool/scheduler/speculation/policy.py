@@ -18,6 +18,8 @@ MAX_STREAM_COUNT = 32
 MAX_MIN_PROBABILITY = 0.8  # a higher one leaves too little for the errors of the predictions
 MAX_PRIOR_RATIO = 0.3
 """Of one stream's draft token. A higher prediction could prevent the drafts that refute it."""
+MIN_MARGIN, MARGIN_RATIO = 0.04, 0.2
+"""Of the lookup, whose acceptance was learned from other kinds of text too."""
 AVERAGED_CYCLE_COUNT = 30
 
 
@@ -72,15 +74,16 @@ class DraftPolicy:
             self.max_count = max(int(max_count), 0)
 
     def record_round_trip(self, batch: IssuedMicrobatch, duration_s: float) -> None:
-        """`batch` has had the pipeline to itself."""
+        """`batch` has a row of every admitted sequence, so it has queued nowhere."""
         if 0 < batch.decode_row_count == len(batch.rows) <= MAX_STREAM_COUNT:
             draft_count = len(batch.token_ids) / len(batch.rows) - 1
             self._get_fit(len(batch.rows)).record_round_trip(draft_count, duration_s)
 
-    def select_tokens(self, probabilities: list[float]) -> tuple[int, float]:
+    def select_tokens(self, probabilities: list[float], has_margin: bool) -> tuple[int, float]:
         """Return how many tokens of a proposal are worth their time, and their gain in tokens."""
-        min_probability = self.tokens_per_s * self.token_s
-        gains = [p - min_probability for p in probabilities if p > min_probability]
+        cost = self.tokens_per_s * self.token_s
+        margin = MIN_MARGIN + MARGIN_RATIO * self.token_s / self.cycle_s if has_margin else 0.0
+        gains = [p - cost for p in probabilities if p > cost + margin]
         return len(gains), sum(gains)
 
     def record_cycle(self, token_count: int, draft_count: int, wait_s: float) -> None:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 DECAY = 1 - 1 / 300  # for each round trip
 PRIOR_WEIGHT = 3.0  # in pairs of round trips that differ by one draft token
 MAX_DURATION_RATIO = 1.5  # beyond what the difference of two drafts can explain
-MIN_COST_RATIO = 0.01
+MIN_PRIOR_SHARE = 0.25  # a few noisy pairs must not make drafts look free
 
 
 @dataclass
@@ -43,4 +43,4 @@ class RoundTripFit:
     def estimate_ratio(self, prior_ratio: float) -> float:
         numerator = self.numerator + PRIOR_WEIGHT * prior_ratio
         ratio = numerator / max(self.denominator + PRIOR_WEIGHT, 1e-9)
-        return min(max(ratio, MIN_COST_RATIO), 1.0)
+        return min(max(ratio, MIN_PRIOR_SHARE * prior_ratio), 1.0)

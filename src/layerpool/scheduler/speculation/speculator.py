@@ -15,7 +15,7 @@ from layerpool.scheduler.capacity import Capacity
 from layerpool.scheduler.microbatches import IssuedMicrobatch
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.speculation.acceptance import AcceptanceTable
-from layerpool.scheduler.speculation.lookup import MATCH_LENGTHS
+from layerpool.scheduler.speculation.lookup import INITIAL_RATIOS
 from layerpool.scheduler.speculation.policy import DraftPolicy
 from layerpool.scheduler.speculation.streams import Draft, Stream
 
@@ -34,7 +34,7 @@ class Speculator:
         self._admitted = admitted
         self._vocabulary_size = vocabulary_size
         self._get_granted_count: Callable[[str], int] | None = None
-        self._lookup_acceptance = AcceptanceTable([0.0] * len(MATCH_LENGTHS))
+        self._lookup_acceptance = AcceptanceTable(INITIAL_RATIOS)
         self._has_spare_blocks = False
         self._first_microbatch_id = 0  # of the newest plan
 
@@ -96,7 +96,10 @@ class Speculator:
     ) -> float:
         """Return the gain of `proposal`. It replaces a worse draft of a row that is not issued."""
         stream.open_proposals.append((acceptance, proposal))
-        count, gain = self.policy.select_tokens(acceptance.predict_probabilities(proposal))
+        probabilities = acceptance.predict_probabilities(proposal)
+        count, gain = self.policy.select_tokens(
+            probabilities, acceptance is self._lookup_acceptance
+        )
         token_ids, sequence = proposal.token_ids[:count], stream.sequence
         if stream.draft.token_index == proposal.token_index and sequence.unissued_count:
             is_valid = all(0 <= token_id < self._vocabulary_size for token_id in token_ids)
