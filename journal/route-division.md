@@ -213,3 +213,16 @@ so all follow the slowest one, and a replay had released the streams in the orde
 | memory-reclaim.toml without events, streams sorted by length, six seeds | +4.1 ± 0.5 |
 | The same in random order, three seeds | +0.5 ± 0.4 |
 | Eight random days | 0.0 ± 0.1 |
+
+## The price of a merge
+
+A lower microbatch count makes some streams wait for the next microbatch. On two desktops with a gap of 2 s after a slowdown, going from three microbatches to two gained 1%,
+and lengthened one gap by 0.8 s. A lower count must now gain that wait within 20 s. The longest pause in the 30 s after a slowdown, simulated, for eight start times:
+
+| | Pauses (s) |
+| --- | --- |
+| Before the larger window | 2.61 to 3.05; three at 3.00 or more |
+| With the changes above | 2.64 to 3.07; two over 3 |
+| And this price | 2.27 to 3.03; one over 3 |
+
+This pool's decodes alone need 0.8 s of one desktop in each cycle, so it has no margin. In the queue model the price changes no throughput (+0.05 ± 0.13).

@@ -104,3 +104,14 @@ def test_streams_that_start_in_the_order_of_their_lengths_get_microbatches_of_eq
     durations_s = [cost.predict_duration_s(len(b.rows), b.attended_token_count) for b in batches]
     assert len(batches) > 3
     assert max(durations_s) < 1.2 * sum(durations_s) / len(batches)
+
+
+def test_slow_stage_keeps_its_microbatch_count_if_a_merge_gains_almost_nothing():
+    """The streams of a merged microbatch would wait for a third of a 2 s gap."""
+    pipeline, cost = Pipeline(), LayerCost(0.002, 0.008, 0.0)
+    change_capacity(pipeline.scheduler, timing=PipelineTiming(cost, 4, 12, 0, 0, 0))
+    start_streams(pipeline, 24, prompt_length=1, max_tokens=1000)
+    count = pipeline.scheduler.budget.microbatch_count
+    change_capacity(pipeline.scheduler, timing=PipelineTiming(cost, 13, 21, 0, 0, 0))
+    pipeline.run_step()
+    assert pipeline.scheduler.budget.microbatch_count == count > 2

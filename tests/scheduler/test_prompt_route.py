@@ -334,3 +334,21 @@ def test_replay_on_the_prompt_route_never_enters_the_layers_that_kept_their_cach
     pipeline.run_until_idle()
     rows = [row for batch in pipeline.batches if batch.route is Route.PROMPT for row in batch.rows]
     assert {row.exit_layer for row in rows} == {3}
+
+
+def test_suspension_of_the_prompt_route_doubles_while_its_handovers_fail():
+    pipeline = TwoRoutes()
+
+    def measure_suspension_s(name):
+        sequence = pipeline.submit_request(name, prompt_length=100, max_tokens=1)
+        pipeline.run_until(lambda: sequence.needs_handover)
+        pipeline.run_until(lambda: not sequence.needs_handover)
+        start_s = pipeline.now_s
+        pipeline.run_until(lambda: pipeline.scheduler._prompt_policy.timing)
+        return round(pipeline.now_s - start_s)
+
+    durations_s = []
+    for index, stages in enumerate([(), (), (), STAGES, ()]):
+        pipeline.confirming_stages = stages
+        durations_s.append(measure_suspension_s(str(index)))
+    assert durations_s == [5, 10, 20, 0, 5]

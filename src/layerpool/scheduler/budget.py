@@ -35,6 +35,7 @@ class BudgetPolicy:
 
     def __init__(self) -> None:
         self._limits = GapLimits()
+        self._microbatch_count = 1
         self._decode_backlog, self._prompt_backlog = BacklogAverage(), BacklogAverage()
 
     def record_round_trip(self, duration_s: float, budget: Budget) -> None:
@@ -71,6 +72,7 @@ class BudgetPolicy:
             cost = replace(cost, decode_weight=0.0)
             total_sizes = cost.select_sizes(total, 0 * counts, share.gap_s)
             sizes = total_sizes._replace(has_overflow=sizes.has_overflow)
+        self._microbatch_count = sizes.microbatch_count
         return _create_budget(timing, sizes, decodes, work, share)
 
     def _create_cost(
@@ -93,6 +95,7 @@ class BudgetPolicy:
             decode_model=DecodeModel(timing, token_count),
             prompt_model=PromptModel(timing, prompt_timing, position) if prompt_timing else None,
             running_count=own.running_count,
+            microbatch_count=self._microbatch_count,
             prefill=Demand.sum_demands(own, demand.prompt),
             decode_weight=bool(own.prefill_token_count) * decode_weight
             + replay_weight * own.replay_token_count,

@@ -29,6 +29,8 @@ TRANSIT_WEIGHT = 1 / 300  # relative to a token gap, since each request has one 
 OVERFLOW_RATE_WEIGHT = 0.3  # each rise and fall of the gap idles stages
 MIN_OVERFLOW_RATIO = 1.3  # to the prefill that only the decode route can compute
 BACKLOG_DECAY_S = 8.0
+MERGE_PAYBACK_S = 20.0
+"""A lower count makes streams wait for the next microbatch, and must gain that within this time."""
 LONG_DRAIN_S = 20.0
 """A backlog of this duration counts twice, since the long prompts wait for all of it."""
 CHUNK_TOKEN_COUNTS = np.geomspace(8, 512, 13)
@@ -70,6 +72,7 @@ class DelayCost:
     decode_model: DecodeModel
     prompt_model: PromptModel | None
     running_count: int
+    microbatch_count: int  # so far
     prefill: Demand  # of both routes
     decode_weight: float  # of the backlog that only the decode route can compute
     prompt_weight: float  # of the other backlog
@@ -88,8 +91,10 @@ class DelayCost:
         if self.decode_weight:  # a rise of the gap idles the later stages, which delays all
             idle_ratio = 1 - timing.bottleneck_factor / timing.total_factor
             gap_weight += idle_ratio * self.prefill.waiting_count
-        is_allowed = cycles.gap_s <= max(max_gap_s, cycles.gap_s.min()) + 1e-6
-        costs = np.where(is_allowed, gap_weight * cycles.queued_gap_s, np.inf)
+        merge_s = np.where(model.counts < self.microbatch_count, cycles.gap_s / model.counts, 0.0)
+        merge_ratios = 1 + merge_s / MERGE_PAYBACK_S
+        is_allowed = cycles.gap_s <= max(max_gap_s, (merge_ratios * cycles.gap_s).min()) + 1e-6
+        costs = np.where(is_allowed, gap_weight * merge_ratios * cycles.queued_gap_s, np.inf)
         costs += self.decode_weight / np.maximum(prefill_counts / cycles.queued_gap_s, 1e-6)
         if self.prompt_model:
             return self._select_chunks(self.prompt_model, cycles, prefill_counts, costs)

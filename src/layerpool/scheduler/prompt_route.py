@@ -27,7 +27,8 @@ MAX_PROMPT_DURATION_S, MAX_PROMPT_DURATION_RATIO = 45.0, 4.0
 
 The ratio is to the time of an otherwise idle decode route.
 """
-SUSPENSION_S = 30.0
+MIN_SUSPENSION_S, MAX_SUSPENSION_S = 5.0, 40.0
+"""After a failed handover. It doubles with each failure, until a handover is complete."""
 SHORT_CONTINUATION_TOKENS, MAX_CONTINUATION_DELAY_S = 96, 2.0
 """Fewer tokens after a reused prefix take the decode route while the prompt route takes longer."""
 OVERTAKEN_QUEUE_RATIO = 4  # a short prompt waits for about 1 / this of the backlog
@@ -61,13 +62,19 @@ class PromptRoutePolicy:
         self._busy_until_s = [-math.inf] * 2  # of the slowest stage, by `is_short`
         self._duration_ratio = 1.0  # measured over predicted; at most 1, as queues add to it
         self._suspension_end_s = -math.inf
+        self._suspension_s = MIN_SUSPENSION_S
 
     def predict_delay_s(self, token_count: int, is_short: bool) -> float:
         """Return the time until the route has computed `token_count` further tokens."""
         return self._transits_s[is_short] + token_count * self._token_s
 
     def suspend_route(self, now_s: float) -> None:
-        self._suspension_end_s, self.timing = now_s + SUSPENSION_S, None
+        if now_s >= self._suspension_end_s:
+            self._suspension_end_s, self.timing = now_s + self._suspension_s, None
+            self._suspension_s = min(2 * self._suspension_s, MAX_SUSPENSION_S)
+
+    def record_handover(self) -> None:
+        self._suspension_s = MIN_SUSPENSION_S
 
     def update_route(
         self,

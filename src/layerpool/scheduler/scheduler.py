@@ -291,7 +291,9 @@ class Scheduler:
             return  # the wait for a microbatch would lengthen the gap after such a token
         follows_revocation = now_s - self._prompt_revocation_s <= HANDOVER_TIMEOUT_S
         for sequence, length in self.handovers.pop_finished(now_s, stages):
-            if length < sequence.committed_length and not follows_revocation:
+            if length >= sequence.committed_length:
+                self._prompt_policy.record_handover()
+            elif not follows_revocation:
                 self._prompt_policy.suspend_route(now_s)
             token_id = sequence.pending_token_id if length > sequence.committed_length else None
             self._table.complete_handover(now_s, sequence, length)
