@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from layerpool.cli.tables import _create_switch_row
 from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.gateway.keys.api_keys import ApiKeys
@@ -289,3 +290,6 @@ async def test_switches_appear_with_their_load_and_the_cost_of_their_loss(dashbo
             "a replay pauses 12 streams; 30% less speed",
         ]
     )
+    status.switches[0].uplink_bytes_per_s = 0.0
+    await expect(dashboard.locator("#switches [data-label=Uplink]")).to_have_text("\u2013")
+    assert _create_switch_row(status.switches[0])[1:4] == (None, None, None)

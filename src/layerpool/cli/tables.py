@@ -119,11 +119,14 @@ def _create_switch_row(switch: SwitchStatus) -> Sequence[object]:
         loss_text = f"streams pause ({switch.replayed_stream_count} now)"
     if effect in ("none", "replay"):
         loss_text = f"{loss_text}; {switch.lost_speed_fraction:.0%} less speed"
-    return (
-        switch.name,
+    uplink_cells = (
         f"{rate * 8e-6:,.0f} Mb/s, {'measured' if switch.is_uplink_measured else 'assumed'}",
         _format_share(switch.sent_bytes_per_s, rate),
         _format_share(switch.received_bytes_per_s, rate),
+    )
+    return (
+        switch.name,
+        *(uplink_cells if rate else (None, None, None)),  # unknown until a worker's link probe
         loss_text,
         ", ".join(switch.nodes),
     )

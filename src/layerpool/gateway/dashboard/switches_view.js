@@ -6,6 +6,10 @@ import { describeBar, renderTable } from "./widgets.js";
 
 const COLUMNS = ["Switch", "Desktops", "Uplink", "Outgoing load", "Incoming load", "If it is lost"];
 
+function formatUplink({ uplink_bytes_per_s: bytesPerS, is_uplink_measured: isMeasured }) {
+  return bytesPerS ? `${formatNumber(8e-6 * bytesPerS)} Mb/s, ${isMeasured ? "measured" : "assumed"}` : "–";
+}
+
 function describeLoad(bytesPerS, uplinkBytesPerS) {
   if (!uplinkBytesPerS) return "–";
   return describeBar(bytesPerS / uplinkBytesPerS, formatPercent(bytesPerS / uplinkBytesPerS));
@@ -26,7 +30,7 @@ export function renderSwitches(switches) {
     cells: [
       item.name,
       describe("span", { title: item.nodes.join(", ") }, item.nodes.length),
-      `${formatNumber(8e-6 * item.uplink_bytes_per_s)} Mb/s, ${item.is_uplink_measured ? "measured" : "assumed"}`,
+      formatUplink(item),
       describeLoad(item.sent_bytes_per_s, item.uplink_bytes_per_s),
       describeLoad(item.received_bytes_per_s, item.uplink_bytes_per_s),
       describeLoss(item),
