@@ -86,5 +86,5 @@ That was 1.30 of OpenVINO's defaults, and 0.95 of OpenVINO with inputs in groups
 
 - **AVX2** executes about 3.4 instructions for each VPMADDUBSW, and the peak loop 2. While instruction issue is the limit, that allows about 60%; the ports would allow 86%. It was never measured on an idle core.
 - **With VNNI**, the dot products run near the peak. About a fifth of a 1.7B layer is outside the tiles: unpacking and outputs 9%, attention 4%, and SiLU, normalization and rounding 6%. Fusing SiLU into the multiplication is not built.
-- **Long prompts and BF16** are limited by attention in float32, which takes 60% of a 1.7B layer at position 3,840 and reaches about 40% of the FMA peak. Narrower arithmetic would be less accurate, and slow to reproduce on AVX2.
+- **Long prompts and BF16** are limited by attention in float32, which takes 60% of a 1.7B layer at position 3,840 and reaches about 40% of the FMA peak. Narrower arithmetic would be less accurate, and slow to reproduce on AVX2. (That was [wrong](integer-attention.md).)
 - The pool reaches 0.83 to 0.94 of the bare backend on prompts. Its coordinator shared the cores here; the rest was not traced.
