@@ -1,6 +1,8 @@
 """A pool without faults, in which one node has the memory to follow more layers than its link."""
 
 import asyncio
+import dataclasses
+import math
 from functools import cache
 
 import pytest
@@ -17,6 +19,7 @@ from tests.simulation.test_slowdown_limits import LOAD, MODEL, create_scenario
 
 DURATION_S = 40
 UNLIMITED_DURATION_S = 10
+LOSSLESS_HARDWARE = dataclasses.replace(ONE_MACHINE, congestion_onset_s=math.inf)
 
 
 def slow_links_down(run):
@@ -32,13 +35,13 @@ def slow_links_down(run):
 
 
 @cache
-def measure_run(seed, has_slowdown=False):
+def measure_run(seed, has_slowdown=False, hardware=ONE_MACHINE):
     """Return the longest pause, and the number of layers whose cache on node `a` is current."""
     start_s = (UNLIMITED_DURATION_S + SETTLING_S) * has_slowdown
     end_s = start_s + DURATION_S
     nodes = (Node("a", 90, 0.6), *(Node(f"s-{index}", 9, 0.9) for index in range(7)))
     scenario = create_scenario(nodes, replace(MODEL, layer_count=24), replace(LOAD, concurrency=24))
-    with start_run(replace(scenario, seed=seed), ONE_MACHINE, PoolOptions(), RunOptions()) as run:
+    with start_run(replace(scenario, seed=seed), hardware, PoolOptions(), RunOptions()) as run:
         if has_slowdown:
             slow_links_down(run)
         run.advance_to(end_s)
@@ -60,11 +63,12 @@ def test_a_full_link_pauses_no_stream(seed):
     assert measure_run(seed)[0] <= cases.MAX_RENDER_PAUSE_S
 
 
+@pytest.mark.parametrize("hardware", [ONE_MACHINE, LOSSLESS_HARDWARE], ids=["lossy", "lossless"])
 @pytest.mark.parametrize("seed", range(1, 17))
-def test_a_link_that_slows_down_under_pushes_pauses_no_stream(seed):
+def test_a_link_that_slows_down_under_pushes_pauses_no_stream(seed, hardware):
     """The links are limited 30 s before the measurement starts.
 
     The backlog at that moment depends on the seed, and on any change of the messages' timing.
     """
-    pause_s, _ = measure_run(seed, has_slowdown=True)
+    pause_s, _ = measure_run(seed, has_slowdown=True, hardware=hardware)
     assert pause_s <= cases.MAX_RENDER_PAUSE_S
