@@ -81,3 +81,28 @@ The leader counts the copies that cross each labelled uplink, and gives each rec
 constant, from the 25 MB/s that a plan by switches sent in a simulation; nothing measures it. A first share of 80% for a stopped pipeline had no effect, because of the last row above.
 
 An uplink without labels has no limit. A late frame pauses the prefetches at both ends for 5 s. That rule's gain was not measured.
+
+## Pushes hold a slow port just below every limit
+
+In a simulated pool of eight in which two ports fell to 100 Mb/s, throughput fell from 245 tokens/s to about 40 and stayed there for a minute. A trace of each link's bytes by message type showed why. A slow desktop that had handed over
+12 of its 13 layers still followed all of them: 230 KB of pushes for each token, beside 32 KB of activations. Pushes slow down with the tokens, so the port never stayed full for long enough to suspend a standby.
+
+| Finding | Change |
+| --- | --- |
+| Standbys, and the layers of unsettled cutovers, fill the port | The leader defers an owner's standbys, and the worker drops the layers that it has handed over |
+| Each source had buffered up to 150 ms **of its own link**, or 1.5 s of the slow one, and did not pace pushes to an owner | Backlogs and pacing follow the slower end |
+| Answers to `Subscribe` waited behind those pushes, so the same entries were also pulled, without a limit | On a slow path a gap is a paced copy, unless a microbatch waits for it |
+| The slow desktop sent three copies at once, of layers that others had too, and served others' probes | Other sources and peers go first |
+
+Mean tokens/s in the 60 s after the event. Other changes moved the first plan between rows, so only rows of one group share a warm-up.
+
+| Version | By seed | Longest pauses, s |
+| --- | --- | --- |
+| Before | 48, 160, 108, 26 | 4.4, 2.0, 3.4, 9.8 |
+| The worker alone drops layers, except urgent ones, which were most | 85, 164, 125, 53 | 3.2, 2.0, 3.3, 3.8 |
+| *Another warm-up:* all changes, with 40% of the port for pushes | 111, 139, 85, 111 | 2.9, 1.9, 3.3, 2.9 |
+| Also at most half of the slow desktop's outgoing link for pushes; not kept | 122, 139, 85, 112 | The same |
+| **With 25% of the port for pushes** | 125, 140, 110, 123 | 2.8, 1.7, 3.3, 2.9 |
+
+**Still open:** a cutover away from a slow port waits for up to 2% of each moved layer, and the first one for what the desktop wrote in the second before its estimate fell. That is the pause of about 3 s. And a layer without a warm copy
+crosses the port at 2 to 4 MB/s beside its own activations, which takes minutes.

@@ -58,6 +58,15 @@ def test_stalled_copy_continues_and_holds_no_other_back():
     assert pool.list_running_copies([1], [0]) == [("other", 1), ("third", 0)]
 
 
+def test_owner_behind_a_slow_port_defers_its_standbys_but_not_the_layers_of_the_target():
+    pool = ThreeMembers()
+    pool.report(cached_token_counts=dict.fromkeys([0, 2], pool.entry_count))
+    pool.report(link_bytes_per_s=pool.third.report.link_bytes_per_s / 10)
+    assert pool.list_running_copies([0, 2], [], TARGET) == [("other", 0), ("other", 2)]
+    pool.epochs.get_pinned_layers = lambda member, route=None: {3} if member is pool.other else ()
+    assert pool.list_running_copies([0, 2, 3], [], TARGET) == [("other", 2), ("other", 3)]
+
+
 def test_other_copies_leave_the_links_of_a_recovery_alone():
     pool = ThreeMembers()
     assert pool.list_running_copies([1, 2], [0], TARGET, is_recovering=True) == [("other", 2)]

@@ -40,7 +40,9 @@ class AssignmentSender:
         switches = {name: view.switch for name, view in views.items() if view.switch}
         uplink_rate = views[member.name].uplink_bytes_per_s if member.name in views else 0.0
         remote_rate = term.views.remote_copy_rates.get(member.name, 0.0)
-        pacing = (degraded_nodes, is_stopped, link_rate, switches, uplink_rate, remote_rate)
+        slow_port_nodes = term.views.list_slow_port_nodes()
+        rates = (link_rate, uplink_rate, remote_rate)
+        pacing = (degraded_nodes, slow_port_nodes, is_stopped, switches, rates)
         incarnations = frozenset(other.incarnation for other in connected.values())
         settlement = term.epochs.settlement
         is_catching_up = settlement is not None and settlement.step is SettlementStep.CATCHING_UP
@@ -70,5 +72,6 @@ class AssignmentSender:
             remote_copy_bytes_per_s=remote_rate,
             standby_sources=standby_sources,
             accepted_drafts=tuple(term.scheduler.list_accepted_drafts()),
+            slow_port_nodes=slow_port_nodes,
         )
         term.port.send_to_worker(member.name, assignment)

@@ -48,13 +48,22 @@ class CopyQueue:
         self._views = views
         self._running: dict[Move, _Progress] = {}
 
-    def update_queue(self, now_s: float, moves: list[Move], is_recovering: bool) -> None:
+    def update_queue(
+        self, now_s: float, members: Collection[Member], moves: list[Move], is_recovering: bool
+    ) -> None:
         """Select the copies that run. Each destination's `moves` are in its order of transfers."""
         nodes, previous = self._views.all_nodes, self._running
         self.deferred_layers, self._running = defaultdict(set), {}
         previous_sources, self.standby_sources = self.standby_sources, defaultdict(dict)
         self._urgent_senders, self._urgent_receivers = set(), set()
-        moves = [move for move in moves if self._is_queued(move, move in previous)]
+        if not is_recovering:
+            self._shed_standbys(members, moves)
+        moves = [
+            move
+            for move in moves
+            if move.layer not in self.deferred_layers.get(move.destination, ())
+            and self._is_queued(move, move in previous)
+        ]
         if not moves:
             return
         warm_layers = {name: self._views.get_node_warm_layers(name) for name in nodes}
@@ -91,6 +100,18 @@ class CopyQueue:
             if _is_urgent(move):
                 self._urgent_senders.update(filter(None, [source]))
                 self._urgent_receivers.add(name)
+
+    def _shed_standbys(self, members: Collection[Member], moves: list[Move]) -> None:
+        """An owner behind a slow port keeps no other layer current, unless the target needs it.
+
+        Pushes slow down with the tokens, so no limit on their rate would ever free that port.
+        """
+        slow_names = self._views.list_slow_port_nodes()
+        for member in (member for member in members if member.name in slow_names):
+            if owned_layers := self._epochs.get_pinned_layers(member):
+                required = {m.layer for m in moves if m.destination is member and _is_required(m)}
+                layers = {holding.layer for holding in member.holdings or () if holding.has_cache}
+                self.deferred_layers[member] = layers.difference(owned_layers, required)
 
     def select_urgent_downloads(self, members: Collection[Member]) -> None:
         """Complete the standbys that have a layer's only other cache, but lack its weights.

@@ -58,7 +58,7 @@ class Reconciler:
             elif name in healthy and self._follows_decision(member, decision):
                 member.holdings = decision.holdings.get(name, ())
         self.moves.update_moves(self._members.connected.values(), decision.target)
-        self._copies.update_queue(now_s, self.moves.list_moves(), is_recovering)
+        self._copies.update_queue(now_s, healthy.values(), self.moves.list_moves(), is_recovering)
         self._copies.select_urgent_downloads(() if is_recovering else healthy.values())
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:

@@ -23,6 +23,7 @@ REPORT_AGE_S = 0.3
 
 TYPICAL_LINK_RATIO = 1.15
 SLOW_LINK_RATIO = 2.0
+SLOW_PORT_RATIO = 4.0
 
 
 class ViewTable:
@@ -122,6 +123,12 @@ class ViewTable:
         while counts[0][0] < now_s - REPORT_AGE_S:
             counts.popleft()
         return counts[-1][1] - counts[0][1]
+
+    def list_slow_port_nodes(self) -> frozenset[str]:
+        max_rate = self._typical_link_rate / SLOW_PORT_RATIO
+        return frozenset(
+            k for k, view in self.nodes.items() if 0 < view.link_bytes_per_s < max_rate
+        )
 
     def _round_link_rates(self, healthy: dict[str, Member]) -> dict[str, float]:
         """Report one steady rate for all ordinary links, because probes compete with traffic."""

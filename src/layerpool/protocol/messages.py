@@ -205,6 +205,7 @@ class Assignment(Message, frozen=True):
     standby_sources: dict[int, str] = {}
     # Of the rows in flight, which may no longer pass the owners that computed those drafts.
     accepted_drafts: tuple[AcceptedDraft, ...] = ()
+    slow_port_nodes: frozenset[str] = frozenset()  # far below the pipeline's typical rate
 
 
 class LiveSequences(Message, frozen=True):
@@ -539,6 +540,7 @@ class Subscribe(Message, frozen=True):
     # Does not apply while the follower owns one of `live_layers`.
     max_push_bytes_per_s: Annotated[float, msgspec.Meta(gt=0)] = math.inf
     is_urgent: bool = False  # the plan waits for one of `live_layers`
+    link_bytes_per_s: float = 0.0  # of the follower; 0 until it is measured
 
 
 class CacheLengths(Message, frozen=True):

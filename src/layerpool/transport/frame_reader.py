@@ -62,7 +62,7 @@ class FrameReader(asyncio.BufferedProtocol):
             if isinstance(self._error, EOFError):
                 return None
             if self._error:
-                # A traceback on `_error` would form a reference cycle with the TLS buffers.
+                # A traceback on `_error` would form a reference cycle with the buffers.
                 raise copy.copy(self._error)
             self._changed.clear()
             await self._changed.wait()
@@ -81,7 +81,7 @@ class FrameReader(asyncio.BufferedProtocol):
             self._on_connected(self, self._transport)
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._transport = None  # a reference cycle would retain its TLS buffers
+        self._transport = None  # a reference cycle would retain its buffers
         self._set_error(error or EOFError())
 
     def eof_received(self) -> None:

@@ -36,6 +36,9 @@ DECODE_RATE_SHARES = RATE_SHARES | {
 THROTTLED_DECODE_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.REPAIR: 0.15}
 """For such a node while it is throttled, since a copy also uses the quota of the next step."""
 
+SLOW_PORT_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.URGENT: 0.2, TrafficClass.REPAIR: 0.2}
+"""For such a node behind a slow port, where further copies would delay the first for minutes."""
+
 QUEUEING_RATE_SHARES = {TrafficClass.URGENT: 1.5}
 """Replace those while a queue is allowed: at a throttled node, or while no tokens flow."""
 
@@ -53,9 +56,6 @@ MAX_DEBT_S = 0.1
 MAX_RATE_CORRECTION = 2.0
 CREDIT_S = 0.004
 MAX_CHUNK_BYTES = 4 * 2**20
-
-MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES = 64 * 2**10, 2 * 2**20
-MAX_BACKLOG_DURATION_S = 0.05
 
 
 class Priority(NamedTuple):
@@ -213,18 +213,13 @@ class Link:
     def bytes_per_s(self) -> float:
         return self.egress.bytes_per_s
 
-    @property
-    def max_backlog_bytes(self) -> int:
-        """For one push and for a connection's unsent bytes, which can no longer be dropped."""
-        size_bytes = int(self.bytes_per_s * MAX_BACKLOG_DURATION_S) or MAX_BACKLOG_BYTES
-        return min(max(size_bytes, MIN_BACKLOG_BYTES), MAX_BACKLOG_BYTES)
-
     def set_conditions(
         self,
         bytes_per_s: float,
         is_stopped: bool = False,
         is_throttled: bool = False,
         is_decoding: bool = False,
+        has_slow_port: bool = False,
     ) -> None:
         """`is_stopped` describes the pipeline; the other flags describe this node."""
         self.is_stopped, self.is_throttled = is_stopped, is_throttled
@@ -232,7 +227,8 @@ class Link:
         is_decoding &= not is_stopped
         self._assigned_bytes_per_s = bytes_per_s
         self._update_rate()
-        decode_shares = THROTTLED_DECODE_RATE_SHARES if is_throttled else DECODE_RATE_SHARES
+        decode_shares = SLOW_PORT_RATE_SHARES if has_slow_port else DECODE_RATE_SHARES
+        decode_shares = THROTTLED_DECODE_RATE_SHARES if is_throttled else decode_shares
         shares = decode_shares if is_decoding else RATE_SHARES
         for scheduler in (self.ingress, self.egress):
             scheduler.shares = shares | QUEUEING_RATE_SHARES if allows_queueing else shares

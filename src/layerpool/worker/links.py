@@ -61,7 +61,7 @@ class ActivationLink:
 
     def close(self) -> None:
         self._task.cancel()
-        del self._task  # its traceback refers to this link, and the cycle would retain TLS buffers
+        del self._task  # its traceback refers to this link, and the cycle would retain its buffers
 
     async def _maintain_connection(self, endpoint: Endpoint, channel: Channel) -> None:
         while True:

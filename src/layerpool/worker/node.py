@@ -145,6 +145,15 @@ class WorkerNode:
         lanes = (Lane.PROMPT, Lane.SHORT_PROMPT) if self._blocked_ids else ()
         return any(self.get_progress(lane).is_blocked for lane in lanes)
 
+    def list_blocked_layers(self) -> set[int]:
+        """Return the layers of the stages at which a microbatch is blocked."""
+        microbatches = (self._queue[key][0] for key in self._blocked_ids & self._queue.keys())
+        stages = (
+            epochs.find_stage(self.plans, m.microbatch_id, m.next_layer, m.route)
+            for m in microbatches
+        )
+        return {layer for stage in stages if stage for layer in stage.layers}
+
     def validate_stamp(
         self, stamp: Stamp, layers: list[int], route: Route | None = None
     ) -> Verdict:

@@ -280,7 +280,11 @@ class WorkerRuntime:
             )
             is_decoding = any(stage.node == self.node.name for stage in self.node.plans[-1].stages)
             self._endpoint.link.set_conditions(
-                assignment.link_bytes_per_s, assignment.is_stopped, is_throttled, is_decoding
+                assignment.link_bytes_per_s,
+                assignment.is_stopped,
+                is_throttled,
+                is_decoding,
+                self.node.name in assignment.slow_port_nodes,
             )
             self._endpoint.link.uplink.set_topology(
                 self.node.name,
@@ -338,10 +342,12 @@ class WorkerRuntime:
         return not self.node.cache.running_sequence_count or self._populator.is_throttled
 
     def _get_peers(self) -> list[Address]:
-        """Return the peers for link probes. A throttled one would lower the result."""
-        peers = {name: a for name, a in self._get_addresses().items() if name != self.node.name}
-        degraded_nodes = self.node.assignment.degraded_nodes if self.node.assignment else ()
-        return [a for name, a in peers.items() if name not in degraded_nodes] or [*peers.values()]
+        """Return the peers for link probes. A throttled or slow one would lower the result."""
+        if (assignment := self.node.assignment) is None:
+            return []
+        peers = {name: a for name, a in assignment.addresses.items() if name != self.node.name}
+        slow_nodes = assignment.degraded_nodes | assignment.slow_port_nodes
+        return [a for name, a in peers.items() if name not in slow_nodes] or [*peers.values()]
 
     def _get_link(self, node: str, route: Route) -> ActivationLink:
         if (node, route) not in self._links:

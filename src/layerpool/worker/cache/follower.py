@@ -19,7 +19,7 @@ from functools import partial
 import numpy as np
 
 from layerpool.environment import get_time_s
-from layerpool.protocol.epochs import Verdict
+from layerpool.protocol.epochs import Verdict, get_owned_layers
 from layerpool.protocol.messages import (
     CacheLengths,
     CachePull,
@@ -56,6 +56,7 @@ RETRY_DELAY_S = 0.1
 LATE_ANSWER_S = 0.6
 SUSPENSION_DURATION_S = 8.0
 IDLE_CHECK_INTERVAL_S = 5.0
+SLOW_PORT_PUSH_SHARE = 0.25  # of the link of an owner behind a slow port
 
 logger = logging.getLogger(__name__)
 
@@ -107,6 +108,13 @@ def is_owner(plans: Iterable[Plan], route: Route, layer: int, name: str) -> bool
     return any(stage and stage.node == name for stage in stages)
 
 
+def _demote_gap(priority: Priority) -> Priority:
+    """Return the priority of an urgent copy that precedes all others."""
+    if priority.traffic_class >= TrafficClass.URGENT:
+        return priority
+    return Priority(TrafficClass.URGENT, priority.traffic_class - TrafficClass.URGENT)
+
+
 class CacheFollower:
     """Follows every other owner of each cached layer, in all routes of all live plans."""
 
@@ -124,6 +132,7 @@ class CacheFollower:
         self._prompt_layers: set[int] = set()  # in the prompt cache
         self._former_owners: dict[tuple[str, int], Route] = {}
         self._suspended_until_s: dict[int, float] = {}  # by layer
+        self._shed_layers: frozenset[int] = frozenset()  # see `_select_shed_layers`
         self._push_limiter = PushLimiter()
         self._blocked_poll_task: asyncio.Task[None] | None = None
 
@@ -186,11 +195,14 @@ class CacheFollower:
         changed = {k for k, names in self._writers.items() if names != previous_writers.get(k)}
         moved_layers = self._prompt_layers ^ node.caches.prompts.layers.keys()
         self._prompt_layers = set(node.caches.prompts.layers)
-        changed |= moved_layers | (node.owned_layers - self._live_layers - self._prompt_layers)
+        shed_layers = self._select_shed_layers()
+        changed |= moved_layers | (shed_layers ^ self._shed_layers)
+        self._shed_layers, owned_layers = shed_layers, node.owned_layers - shed_layers
+        changed |= owned_layers - self._live_layers - self._prompt_layers
         deferred_layers = frozenset(key for key, h in node.holdings.items() if h.is_deferred)
         changed |= deferred_layers & self._live_layers - node.owned_layers
-        self._live_layers -= deferred_layers
-        self._live_layers = (self._live_layers | node.owned_layers) & node.cache.layers.keys()
+        self._live_layers -= deferred_layers | shed_layers
+        self._live_layers = (self._live_layers | owned_layers) & node.cache.layers.keys()
         for name, layers in source_layers.items():
             if name not in self._sources:
                 self._sources[name] = Source(name)
@@ -210,6 +222,8 @@ class CacheFollower:
         if node.owned_layers - self._owned_layers:
             self._endpoint.link.ingress.delay_copies(CATCH_UP_COPY_DELAY_S)
         self._owned_layers = node.owned_layers
+        if self._has_slow_port(node.name):
+            self.request_lengths()  # each `Subscribe` has the link's rate
 
     def request_lengths(self) -> None:
         """Find the entries that were dropped while a layer accepted no copies, and pull them."""
@@ -262,7 +276,27 @@ class CacheFollower:
         degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
         return not self._is_needed(layer) and len(set(writers) - degraded_nodes) > 1
 
+    def _select_shed_layers(self) -> frozenset[int]:
+        """Return the layers that a node behind a slow port has handed over, and need not follow.
+
+        It owns them until the cutover has settled, which their pushes would delay for minutes.
+        """
+        node = self._node
+        if not self._has_slow_port(node.name):
+            return frozenset()
+        needed_layers = node.list_blocked_layers().union(
+            get_owned_layers(node.plans[-1:], node.name, self._endpoint.incarnation),
+            (layer for name, layer in self._former_owners if name != node.name),
+        )
+        return node.owned_layers.intersection(node.cache.layers) - needed_layers
+
+    def _has_slow_port(self, name: str) -> bool:
+        assignment = self._node.assignment
+        return assignment is not None and name in assignment.slow_port_nodes
+
     def _is_suspended(self, layer: int) -> bool:
+        if layer in self._shed_layers:
+            return True
         if layer in self._push_limiter.suspended_at_s and layer not in self._node.owned_layers:
             return True
         until_s = self._suspended_until_s.get(layer, -math.inf)
@@ -329,10 +363,23 @@ class CacheFollower:
             source.needs_request.clear()
             live_layers = frozenset(self._live_layers.intersection(source.layers))
             share = max(len(live_layers), 1) / max(len(self._live_layers), 1)
-            stamp, max_rate = self._node.stamp, share * self._push_limiter.max_bytes_per_s
+            max_rate, link_rate = (
+                self._push_limiter.max_bytes_per_s,
+                self._endpoint.link.bytes_per_s,
+            )
+            if self._node.owned_layers and self._has_slow_port(self._node.name) and link_rate:
+                max_rate = min(max_rate, SLOW_PORT_PUSH_SHARE * link_rate)
             is_urgent = any(map(self._is_needed, live_layers))
             connection.send(
-                Subscribe(stamp, source.layers, live_layers, source.is_late, max_rate, is_urgent)
+                Subscribe(
+                    self._node.stamp,
+                    source.layers,
+                    live_layers,
+                    source.is_late,
+                    share * max_rate,
+                    is_urgent,
+                    link_rate,
+                )
             )
             layers = source.interrupted_layers.union(self._get_catch_up_layers(source))
             source.requests.append((get_time_s(), assignment.serial, layers))
@@ -374,6 +421,8 @@ class CacheFollower:
                 raise ProtocolError(f"unexpected {type(message).__name__} from {source.name!r}")
             if self._push_limiter.is_due(get_time_s()):
                 self._limit_pushes()
+            if self._select_shed_layers() != self._shed_layers:
+                self.update_sources()
 
     async def _apply_update(self, update: CacheUpdate, payload: Buffer) -> bool:
         verdict = await wait_for_verdict(partial(self._node.handle_cache_update, update, payload))
@@ -428,9 +477,13 @@ class CacheFollower:
         return backlogs
 
     def _select_backlog(self, source: Source) -> tuple[Priority, Backlog] | None:
-        """Prefer a source that is not throttled, a standby, and one without decode steps."""
+        """Prefer a source that is not throttled or slow, a standby, and one without decode steps.
+
+        On a slow path, a gap fills the link like a copy, so it is one unless a microbatch waits.
+        """
         node = self._node
-        degraded_nodes = node.assignment.degraded_nodes if node.assignment else frozenset()
+        assignment = node.assignment
+        slow_nodes = assignment.degraded_nodes | assignment.slow_port_nodes if assignment else ()
         is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
         candidates = []
         for rank, (layer, holding) in enumerate(node.holdings.items()):
@@ -446,8 +499,8 @@ class CacheFollower:
                 continue
             if holding.is_deferred and not is_tail:
                 continue
-            if source.name in degraded_nodes and not is_tail:
-                others = (s for s in self._sources.values() if s.name not in degraded_nodes)
+            if source.name in slow_nodes and not is_tail:
+                others = (s for s in self._sources.values() if s.name not in slow_nodes)
                 if any(layer in s.backlogs and s.backlogs[layer].lengths for s in others):
                     continue
             if is_tail:
@@ -458,6 +511,12 @@ class CacheFollower:
                 traffic_class = TrafficClass.URGENT if holding.is_urgent else TrafficClass.REPAIR
             offset = (2 * (source.name in self._writers.get(layer, ())) + is_decoding) / 8
             candidates.append((Priority(traffic_class, rank + offset), backlog))
+        if self._has_slow_port(node.name) or self._has_slow_port(source.name):
+            blocked_layers = node.list_blocked_layers()
+            candidates = [
+                (priority if backlog.layer in blocked_layers else _demote_gap(priority), backlog)
+                for priority, backlog in candidates
+            ]
         candidates.sort(key=lambda candidate: candidate[0])
         return next((c for c in candidates if self._pulls.has_unrequested_entries(c[1])), None)
 
@@ -480,7 +539,7 @@ class CacheFollower:
                 )
 
     async def _wait_until_idle(self, source: Source) -> None:
-        """An idle connection would keep TLS buffers of the size of its largest chunk."""
+        """An idle connection would keep its rate, and its rank at the source, for a later copy."""
         await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
         while not all(
             self._pulls.is_complete(self._select_prompts(b) if key in self._prompt_layers else b)

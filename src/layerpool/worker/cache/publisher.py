@@ -46,6 +46,8 @@ HANDOVER_UPDATE_INTERVAL_S = 0.1  # to a decode owner, since first tokens wait f
 DRAIN_POLL_INTERVAL_S = 0.01
 CATCH_UP_COPY_DELAY_S = 0.2
 LATE_COPY_DELAY_S = 0.5  # half of the time between two `Subscribe`s, so that copies never starve
+MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES = 16 * 2**10, 2 * 2**20
+MAX_BACKLOG_DURATION_S = 0.05
 MAX_LAG_S = 2.0  # older entries are not pushed; the follower pulls them when it can
 
 
@@ -69,6 +71,7 @@ class Subscription:
     is_owner: bool = False  # of a subscribed layer, in the newest plan
     is_decode_owner: bool = False  # the same on that route
     is_catching_up: bool = False  # `is_owner`, and a cutover is under way
+    has_slow_port: bool = False  # the follower
     pacing_rate: float = math.inf  # of the last update
     has_items: asyncio.Event = field(default_factory=asyncio.Event)
     needs_flush: asyncio.Event = field(default_factory=asyncio.Event)
@@ -78,10 +81,31 @@ class Subscription:
         """On a full link, the pushes of the highest rank are the first to be dropped."""
         return 0 if self.is_owner else 1 if self.request.is_urgent else 2
 
+    def replace_request(self, request: Subscribe) -> None:
+        """Drop the queued pushes of layers that the follower has suspended."""
+        for index in range(
+            len(self.queue) if self.request.live_layers - request.live_layers else 0
+        ):
+            written_s, item = self.queue[index]
+            if isinstance(item, CacheSegment):
+                layers = [layer for layer in item.layers if layer in request.live_layers]
+                self.queue[index] = (written_s, replace(item, layers=layers))
+        self.request = request
+
     def apply_pacing_rate(self) -> None:
-        max_rate = math.inf if self.is_owner else self.request.max_push_bytes_per_s
-        rate = math.inf if self.is_catching_up else min(self.pacing_rate, max_rate)
+        is_exempt = self.is_owner and not self.has_slow_port
+        max_rate = math.inf if is_exempt else self.request.max_push_bytes_per_s
+        rate = math.inf if is_exempt and self.is_catching_up else min(self.pacing_rate, max_rate)
         self.connection.set_pacing_rate(rate)
+
+    def get_path_rate(self, link: Link) -> float:
+        """Return the rate of the slower end, or 0 if neither is measured."""
+        return min(filter(None, (link.bytes_per_s, self.request.link_bytes_per_s)), default=0.0)
+
+    def get_max_backlog_bytes(self, link: Link) -> int:
+        """For one push and for the connection's unsent bytes, which can no longer be dropped."""
+        size_bytes = int(self.get_path_rate(link) * MAX_BACKLOG_DURATION_S) or MAX_BACKLOG_BYTES
+        return min(max(size_bytes, MIN_BACKLOG_BYTES), MAX_BACKLOG_BYTES)
 
 
 class CachePublisher:
@@ -105,10 +129,10 @@ class CachePublisher:
 
     def publish_entries(self, job: Job) -> None:
         now_s, entry_bytes = get_time_s(), self._node.cache.entry_bytes
-        max_bytes = self._link.max_backlog_bytes
         for segment in get_written_segments(job) if self._subscriptions else ():
-            step = max(1, max_bytes // (sum(segment.token_counts) * entry_bytes))
+            layer_bytes = sum(segment.token_counts) * entry_bytes
             for subscription in self._subscriptions.values():
+                step = max(1, subscription.get_max_backlog_bytes(self._link) // layer_bytes)
                 layers = [key for key in segment.layers if key in subscription.request.live_layers]
                 for offset in range(0, len(layers), step):
                     part = replace(segment, layers=layers[offset : offset + step])
@@ -158,8 +182,8 @@ class CachePublisher:
         caches, request = self._node.caches, subscription.request
         while True:
             await self._validate_follower(subscription.connection, request.stamp)
-            subscription.request = request
-            if request.is_late:
+            subscription.replace_request(request)
+            if request.is_late and not subscription.has_slow_port:
                 self._link.record_late_frame()
                 self._link.egress.delay_copies(LATE_COPY_DELAY_S)
             self._update_catch_up(subscription)
@@ -178,6 +202,10 @@ class CachePublisher:
                 get_owned_layers(plans[-1:], request.stamp.node, request.stamp.incarnation, route)
             )
             for route in (None, Route.DECODE)
+        )
+        assignment = self._node.assignment
+        subscription.has_slow_port = bool(
+            assignment and request.stamp.node in assignment.slow_port_nodes
         )
         was_catching_up = subscription.is_catching_up
         subscription.is_catching_up = subscription.is_owner and len(plans) > 1
@@ -198,7 +226,7 @@ class CachePublisher:
                     queue.popleft()
                 elif get_time_s() - written_s > MAX_LAG_S:
                     queue.popleft()
-                elif connection.unsent_bytes > self._link.max_backlog_bytes:
+                elif connection.unsent_bytes > subscription.get_max_backlog_bytes(self._link):
                     await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
                 else:
                     await self._send_next_update(subscription, pacer)
@@ -210,7 +238,7 @@ class CachePublisher:
 
     async def _send_next_update(self, subscription: Subscription, pacer: UpdatePacer) -> None:
         segments: list[CacheSegment] = []
-        size_bytes, max_bytes = 0, self._link.max_backlog_bytes
+        size_bytes, max_bytes = 0, subscription.get_max_backlog_bytes(self._link)
         for _, item in subscription.queue:
             if isinstance(item, CacheLengths):
                 break
@@ -225,7 +253,7 @@ class CachePublisher:
         if await egress.wait_for_grant(priority, size_bytes):
             for _ in segments:
                 subscription.queue.popleft()
-            link_rate = self._link.bytes_per_s
+            link_rate = subscription.get_path_rate(self._link)
             subscription.pacing_rate = pacer.record_update(get_time_s(), size_bytes, link_rate)
             subscription.apply_pacing_rate()
             connection.limit_kernel_backlog(max_bytes)

@@ -194,6 +194,7 @@ class LinkMonitor:
                 results.append((sample, address))
                 if sample.bytes_per_s >= min_rate:
                     break
+            previous = None  # its download may exceed the timeout on a slowed port
         if not results:
             return
         sample, address = max(results)
