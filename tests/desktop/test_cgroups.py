@@ -77,6 +77,13 @@ def test_system_without_cgroups_has_the_limits_of_the_machine():
     assert get_default_thread_count() == 8
 
 
+def test_throttled_periods_include_those_of_ancestors(tree):
+    assert cgroups.count_throttled_periods() == 0
+    tree.write_file("/office/worker", "cpu.stat", "nr_periods 90\nnr_throttled 3")
+    tree.write_file("/office", "cpu.stat", "usage_usec 7\nnr_throttled 4\nthrottled_usec 9")
+    assert cgroups.count_throttled_periods() == 7
+
+
 def test_tightest_memory_limit_applies_after_the_use_of_other_processes(tree):
     assert measure_allocatable_bytes(PROCESS, 4 * GB) == 57 * GB
     tree.set_memory("/office/worker", 10 * GB, used_bytes=GB)

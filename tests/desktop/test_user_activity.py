@@ -3,12 +3,15 @@
 import math
 import os
 import sys
+from unittest import mock
 
 import pytest
 
+from layerpool.desktop import user_activity
 from layerpool.desktop.config import WorkerConfig
 from layerpool.desktop.limits import LimitSampler
 from layerpool.desktop.user_activity import parse_ioreg_idle_time_s, parse_logind_idle_time_s
+from layerpool.errors import LayerpoolError
 from layerpool.testbed.hosts.spec import WorkerSpec
 from tests.conftest import WORKER_MEMORY_BYTES
 from tests.desktop.pool_helpers import BackgroundLoad, get_node
@@ -35,6 +38,17 @@ def format_session(session_type, idle_hint, since_s, session_class="user"):
 def test_idle_time_is_that_of_the_most_recently_used_session(sessions, expected_s):
     text = "\n".join(format_session(*session) for session in sessions)
     assert parse_logind_idle_time_s(text, unix_time_s=1000) == expected_s
+
+
+def test_only_a_repeated_failure_of_the_read_starts_a_pause(monkeypatch):
+    error = LayerpoolError("no session 7")
+    results = [math.inf, error, math.inf, error, error, math.inf]
+    monkeypatch.setattr(user_activity, "measure_idle_time_s", mock.Mock(side_effect=results))
+    monitor, states = user_activity.ActivityMonitor(idle_timeout_s=300), []
+    for _ in results:
+        monitor.refresh_state()
+        states.append(monitor.is_in_use)
+    assert states == [False, False, False, False, True, False]
 
 
 def test_idle_time_of_macos_is_in_nanoseconds():

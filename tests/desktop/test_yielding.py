@@ -1,5 +1,6 @@
 """A worker gives its desktop back while other programs want the CPU."""
 
+import math
 import os
 import subprocess
 import sys
@@ -7,6 +8,7 @@ import sys
 import psutil
 import pytest
 
+from layerpool.desktop.cgroups import read_cpu_quota
 from layerpool.desktop.cpu_pressure import (
     MAX_RECOVERY_S,
     MIN_RECOVERY_S,
@@ -88,6 +90,7 @@ def test_gaps_between_the_frames_of_a_render_cause_few_returns():
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="sets the CPU affinity")
+@pytest.mark.skipif(read_cpu_quota() < math.inf, reason="waits for a quota are no contention")
 def test_worker_sheds_everything_beside_a_render_and_returns_when_it_is_needed(start_pool):
     """The render never ends, since other tests may keep its core busy in any case."""
     first = WorkerSpec("desk-0", WORKER_MEMORY_BYTES, environment={"LAYERPOOL_YIELD_CPU": "true"})

@@ -27,6 +27,7 @@ MIN_RECOVERY_S = 30.0
 MAX_RECOVERY_S = 960.0
 PREMATURE_RETURN_S = 300.0
 PROCESS_SCAN_INTERVAL_S = 10.0
+YIELDING_SCAN_INTERVAL_S = 60.0  # a scan takes time from the programs that it yields to
 TASK_DIRECTORY = Path("/proc/self/task")
 
 _LAYERPOOL_COMMAND = re.compile(r"(^|[\s/\\'])layerpool(\.exe|(\.\w+)*)(['\s]|$)")
@@ -112,8 +113,8 @@ class CpuMonitor:
         previous, self._counters, now_s = self._counters, self._read_counters(), time.monotonic()
         is_contended = has_contention(previous, self._counters)
         self.state = update_yield_state(self.state, is_contended, now_s)
-        is_scan_due = now_s - self._scanned_at_s > PROCESS_SCAN_INTERVAL_S
-        if self.state.contended_count == 1 and is_scan_due:
+        interval_s = YIELDING_SCAN_INTERVAL_S if self.state.is_yielding else PROCESS_SCAN_INTERVAL_S
+        if is_contended and now_s - self._scanned_at_s > interval_s:
             self._layerpool_processes = [
                 process
                 for process in psutil.process_iter(["cmdline"])

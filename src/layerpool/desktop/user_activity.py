@@ -18,18 +18,25 @@ logger = logging.getLogger(__name__)
 
 
 class ActivityMonitor:
-    """A desktop whose idle state is unknown counts as in use."""
+    """A desktop whose idle state is unknown counts as in use.
+
+    One failed read after a successful one changes nothing, since a session can end during a read.
+    """
 
     def __init__(self, idle_timeout_s: float) -> None:
         self.is_in_use = False
         self._idle_timeout_s = idle_timeout_s
+        self._has_last_read_succeeded = False
         self._logged_error = ""
 
     def refresh_state(self) -> None:
         try:
             self.is_in_use = measure_idle_time_s() < self._idle_timeout_s
-            self._logged_error = ""
+            self._has_last_read_succeeded, self._logged_error = True, ""
         except LayerpoolError as error:
+            if self._has_last_read_succeeded:
+                self._has_last_read_succeeded = False
+                return
             self.is_in_use = True
             if str(error) != self._logged_error:
                 logger.warning("pause_while_in_use pauses the worker, since %s", error)
