@@ -41,6 +41,7 @@ def create_counters(busy_s=0, idle_s=0, layerpool_s=0, run_s=0, wait_s=0, thrott
         pytest.param((8, 0, 4, 4, 0.1), False, id="programs at idle priority"),
         pytest.param((1, 0, 0.016, 0.016, 0.006), False, id="the same beside an idle worker"),
         pytest.param((5, 0, 2.7, 0.8, 0.5), False, id="the same beside other workers"),
+        pytest.param((1, 0, 0.7, 0.7, 0.49), False, id="the same on one core"),
         pytest.param((0.3, 0.7, 0.3, 0.3, 0.7, 10), False, id="quota"),
         pytest.param((1, 0, 0.3, 0.3, 0.7, 10), False, id="quota and programs at idle priority"),
         pytest.param((0.3, 0, 0.3, 0.3, 0.4), False, id="steal time"),

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import pytest
 from msgspec.structs import replace
 
 from layerpool.simulation.hardware import ONE_MACHINE
@@ -22,10 +23,21 @@ def count_cache_copies(run, layer):
     return sum(count >= cases.WARM_CACHE_RATIO * max(counts) for count in counts)
 
 
-def test_node_sheds_all_holdings_without_exposing_a_cache_and_returns():
-    model = replace(MODEL, layer_count=10, layer_weight_bytes=200_000_000)
-    nodes = tuple(Node(name, 16, 1.0) for name in "abcde")
-    scenario = create_scenario(nodes, model, replace(LOAD, concurrency=12))
+def count_standbys(node):
+    return sum(h.has_cache and h.layer not in node.owned_layers for h in node.holdings.values())
+
+
+@pytest.mark.parametrize(
+    ("names", "count_holdings"),
+    [
+        pytest.param("abcd", lambda node: len(node.holdings), id="spared"),
+        pytest.param("abc", count_standbys, id="needed for its speed"),
+    ],
+)
+def test_node_sheds_holdings_without_exposing_a_cache_and_returns(names, count_holdings):
+    model = replace(MODEL, layer_count=8, layer_weight_bytes=200_000_000, batch_cost_ms=20)
+    nodes = tuple(Node(name, 16, 1.0) for name in names)
+    scenario = create_scenario(nodes, model, replace(LOAD, concurrency=6))
     scenario = replace(scenario, duration_s=3 * TIMEOUT_S)
     with start_run(scenario, ONE_MACHINE, PoolOptions(), RunOptions()) as run:
         run.advance_to(time_s := 1)
@@ -35,7 +47,7 @@ def test_node_sheds_all_holdings_without_exposing_a_cache_and_returns():
             run.pool.throttle_host(name, cases.RENDER_FACTOR if is_yielding else 1.0)
             machine.set_limits(dataclasses.replace(machine.limits, is_yielding=is_yielding))
             deadline_s = time_s + TIMEOUT_S
-            while bool(machine.node.holdings) is is_yielding:
+            while bool(count_holdings(machine.node)) is is_yielding:
                 run.advance_to(time_s := time_s + 1)
                 assert time_s < deadline_s
                 assert min(count_cache_copies(run, i) for i in range(model.layer_count)) >= 2

@@ -19,9 +19,9 @@ from layerpool.desktop.cgroups import count_throttled_periods
 CPU_SAMPLE_INTERVAL_S = 1.0
 MIN_FOREIGN_SHARE = 0.25
 MAX_IDLE_SHARE = 0.25
-MIN_WAIT_RATIO = 0.3  # of the threads' time in the run queue to their CPU time
-SIBLING_WAIT_RATIO = 2.0  # in addition, times the share of the cores that other nodes use
-MIN_WAIT_S = 0.008  # in addition; an idle worker's wake-ups take this long on a free core
+MIN_WAIT_RATIO = 0.22  # of the threads' time in the run queue to their CPU time
+OWN_WAIT_RATIO = 2.0  # in addition, times layerpool's squared share: its threads delay each other
+MIN_WAIT_S = 0.009  # in addition; an idle worker's wake-ups take this long on a free core
 MIN_CONTENDED_SAMPLE_COUNT = 2  # in a row; a program's start is shorter than a move of layers
 MIN_RECOVERY_S = 30.0
 MAX_RECOVERY_S = 960.0
@@ -84,7 +84,7 @@ def has_contention(previous: CpuCounters, current: CpuCounters) -> bool:
         return False
     if not (run_s := _sum_increases(previous.run_s, current.run_s)):  # the system does not tell
         return True
-    wait_ratio = MIN_WAIT_RATIO + SIBLING_WAIT_RATIO * max(layerpool_s - run_s, 0.0) / total_s
+    wait_ratio = MIN_WAIT_RATIO + OWN_WAIT_RATIO * (layerpool_s / total_s) ** 2
     is_delayed = _sum_increases(previous.wait_s, current.wait_s) > MIN_WAIT_S + wait_ratio * run_s
     return is_delayed and current.throttled_period_count <= previous.throttled_period_count
 

@@ -184,6 +184,7 @@ class ViewTable:
             },
             disk_bytes_per_s=report.disk_bytes_per_s,
             is_paused=report.is_paused,
+            is_yielding=report.is_yielding,
             is_drained=member.name in self.get_drained_names(),
             is_stop_imminent=report.is_stop_imminent,
             round_trip_s=report.round_trip_s,

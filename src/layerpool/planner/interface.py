@@ -56,6 +56,7 @@ class NodeView:
     )  # its cache has entries that a replay still lacks
     switch: str = ""  # shared by the nodes behind one uplink; empty: at the network's core
     uplink_bytes_per_s: float = 0.0  # of `switch`, each way; 0: as fast as a typical port
+    is_yielding: bool = False  # other programs want its CPU
 
 
 @dataclass(frozen=True, kw_only=True)

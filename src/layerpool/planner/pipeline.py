@@ -52,6 +52,7 @@ class _MemberState(NamedTuple):
     is_leaving: bool
     has_slow_port: bool
     switch: str
+    is_yielding: bool
 
 
 class PipelinePlanner:
@@ -219,7 +220,11 @@ class PipelinePlanner:
         self._reserve.record_view(now_s, view, predicted_count)
         members = {
             name: _MemberState(
-                node.memory_bytes, node.is_leaving, self._network.has_slow_port(name), node.switch
+                node.memory_bytes,
+                node.is_leaving,
+                self._network.has_slow_port(name),
+                node.switch,
+                node.is_yielding,
             )
             for name, node in view.nodes.items()
         }
@@ -312,6 +317,8 @@ class PipelinePlanner:
                 events.append(f"{node} now has a memory limit of {size_bytes / 1e9:.3g} GB")
             elif (state.has_slow_port, state.switch) != (old.has_slow_port, old.switch):
                 events.append(f"{node} has a new link estimate")
+            elif state.is_yielding != old.is_yielding:
+                events.append(f"Other programs {'use' if state.is_yielding else 'left'} {node}")
         return events[0] if events else self._load.pop_change()
 
     def _update_snapshot(self, now_s: float, view: PipelineView, event: str) -> None:

@@ -38,6 +38,7 @@ def find_standby_nodes(snapshot: Snapshot) -> BoolArray:
     """Return the usable nodes, without the bottlenecks that a standby's traffic would slow.
 
     Those are the owners with a full port, and a throttled one whose memory the model needs.
+    Yielding nodes are left out too, if the others can keep two copies of every cache.
     """
     model, is_owner = snapshot.model, snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2))
     is_allowed = snapshot.is_usable & ~(snapshot.is_port_too_slow & is_owner)
@@ -48,6 +49,11 @@ def find_standby_nodes(snapshot: Snapshot) -> BoolArray:
             is_allowed[node] &= can_serve(
                 model.manifest, snapshot.view, names, snapshot.token_count
             )
+    is_free = is_allowed & [not node.is_yielding for node in snapshot.nodes]
+    if 2 <= is_free.sum() < is_allowed.sum():
+        names = set(compress(model.nodes, is_free))
+        if can_serve(model.manifest, snapshot.view, names, 2 * snapshot.token_count):
+            is_allowed &= is_free
     return is_allowed
 
 

@@ -45,6 +45,7 @@ from layerpool.worker.weights.loader import WeightLoader
 MAINTENANCE_INTERVAL_S = 0.5
 TRIM_INTERVAL_S = 0.005
 BUSY_DURATION_S = 60.0
+YIELDING_PROBE_INTERVAL_S = 30.0
 
 
 def _sum_routes(counts: dict[tuple[str, Route], int]) -> dict[str, int]:
@@ -109,6 +110,7 @@ class WorkerRuntime:
         )
         self._links: dict[tuple[str, Route], ActivationLink] = {}
         self._link_monitor = LinkMonitor(endpoint)
+        self._probe_s = -math.inf  # of the last speed probe that a leader requested
         self._job_start_s = -BUSY_DURATION_S
         self._progress_s = 0.0  # when a job last ended, or the idle compute thread got one
         self._time_use = TimeUse(self.node)
@@ -215,6 +217,13 @@ class WorkerRuntime:
             reads_tcp_state=sys.platform == "linux",
             sleep_s=self.executor.remaining_sleep_s,
         )
+
+    def start_speed_probe(self) -> None:
+        """A probe takes a core for half a second, so a yielding worker ignores most requests."""
+        is_due = get_time_s() - self._probe_s > YIELDING_PROBE_INTERVAL_S
+        if not self._limits.is_yielding or (is_due and self.node.owned_layers):
+            self._probe_s = get_time_s()
+            self.executor.start_probe()
 
     def start_model_probe(
         self, request: ModelProbeRequest, thread_count: int, send: Callable[[Message], object]

@@ -393,8 +393,7 @@ class Worker:
         elif isinstance(message, Release):
             self._get_runtime().node.release_holdings(message.layout_version)
         elif isinstance(message, ProbeRequest):
-            if self.owns_layers or not self._limits.is_yielding:
-                self._get_runtime().executor.start_probe()
+            self._get_runtime().start_speed_probe()
         elif isinstance(message, ModelProbeRequest):
             self._get_runtime().start_model_probe(message, self._thread_count, connection.send)
         elif isinstance(message, PeerTestRequest):
