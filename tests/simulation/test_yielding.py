@@ -1,56 +1,73 @@
-"""A node yields to a render, which slows it to 30%."""
+"""Workers that yield to their users' programs: real leaders and workers, simulated."""
 
 import dataclasses
 
 import pytest
-from msgspec.structs import replace
 
-from layerpool.simulation.hardware import ONE_MACHINE
-from layerpool.simulation.run import start_run
-from layerpool.simulation.sweep import cases
-from layerpool.testbed.load.warm_up import RunOptions
-from layerpool.testbed.options import PoolOptions
-from layerpool.testbed.reports.report import collect_measurements
-from layerpool.testbed.scenario import Node
-from tests.simulation.test_slowdown_limits import LOAD, MODEL, create_scenario
+from tests.simulation import test_planned_moves
+from tests.simulation.test_memory_faults import find_owner
 
-TIMEOUT_S = 120
+start_pool = test_planned_moves.start_pool
 
 
-def count_cache_copies(run, layer):
-    caches = [machine.node.cache for machine in run.pool.workers.values()]
-    counts = [cache.count_entries(layer) for cache in caches if layer in cache.layers]
-    return sum(count >= cases.WARM_CACHE_RATIO * max(counts) for count in counts)
+def change_limits(worker, **changes):
+    worker.limits = dataclasses.replace(worker.limits, **changes)
+    worker.apply_limits()
 
 
-def count_standbys(node):
-    return sum(h.has_cache and h.layer not in node.owned_layers for h in node.holdings.values())
+def start_streams(pool):
+    clients = [pool.start_stream(20, 100) for _ in range(4)]
+    pool.wait_until(lambda: all(client.token_count > 3 for client in clients), 20)
+    return clients
 
 
-@pytest.mark.parametrize(
-    ("names", "count_holdings"),
-    [
-        pytest.param("abcd", lambda node: len(node.holdings), id="spared"),
-        pytest.param("abc", count_standbys, id="needed for its speed"),
-    ],
-)
-def test_node_sheds_holdings_without_exposing_a_cache_and_returns(names, count_holdings):
-    model = replace(MODEL, layer_count=8, layer_weight_bytes=200_000_000, batch_cost_ms=20)
-    nodes = tuple(Node(name, 16, 1.0) for name in names)
-    scenario = create_scenario(nodes, model, replace(LOAD, concurrency=6))
-    scenario = replace(scenario, duration_s=3 * TIMEOUT_S)
-    with start_run(scenario, ONE_MACHINE, PoolOptions(), RunOptions()) as run:
-        run.advance_to(time_s := 1)
-        name = next(name for name, worker in run.pool.workers.items() if worker.node.decode_layers)
-        machine = run.pool.workers[name]
-        for is_yielding in (True, False):
-            run.pool.throttle_host(name, cases.RENDER_FACTOR if is_yielding else 1.0)
-            machine.set_limits(dataclasses.replace(machine.limits, is_yielding=is_yielding))
-            deadline_s = time_s + TIMEOUT_S
-            while bool(count_holdings(machine.node)) is is_yielding:
-                run.advance_to(time_s := time_s + 1)
-                assert time_s < deadline_s
-                assert min(count_cache_copies(run, i) for i in range(model.layer_count)) >= 2
-        records = list(run.load.iterate_records(run.start_s))
-    gaps_s = collect_measurements(records, time_s).select_gaps(0, time_s)
-    assert gaps_s.max() <= cases.MAX_RENDER_PAUSE_S
+def wait_for_uninterrupted_streams(pool, clients):
+    while running := {client: client.token_count for client in clients if not client.is_done}:
+        pool.wait_until(lambda: all(c.is_done or c.token_count > running[c] for c in running), 5)
+        pool.run_for(0.25)
+    assert {client.token_count for client in clients} == {100}
+
+
+def test_worker_sheds_all_holdings_without_exposing_a_cache_and_returns(start_pool):
+    pool = start_pool([40] * 4)
+    clients, worker = start_streams(pool), find_owner(pool)
+    change_limits(worker, is_yielding=True)
+    for _ in range(100):
+        pool.run_for(0.1)
+        assert not pool.get_status().pipelines[0].single_copy_layers
+    assert not worker.node.holdings
+    wait_for_uninterrupted_streams(pool, clients)
+    change_limits(worker, is_yielding=False)
+    pool.wait_until(lambda: worker.node.holdings, 30)
+
+
+def test_worker_that_is_needed_for_its_speed_sheds_only_its_standbys(start_pool):
+    pool = start_pool([4000] * 4)  # two of them have room for twice the planner's cache reserve
+    clients = start_streams(pool)
+    for worker in pool.workers[:2]:
+        change_limits(worker, is_yielding=True)
+    pool.run_for(10)
+    status = pool.get_status()
+    assert [node.standby_layers for node in status.nodes if node.is_yielding] == [[], []]
+    assert not status.pipelines[0].single_copy_layers
+    wait_for_uninterrupted_streams(pool, clients)
+
+
+def test_worker_whose_memory_is_needed_keeps_its_layers(start_pool):
+    pool = start_pool([2.1] * 3)
+    change_limits(pool.workers[0], is_yielding=True)
+    pool.run_for(10)
+    assert pool.workers[0].node.owned_layers
+    wait_for_uninterrupted_streams(pool, [pool.start_stream(20, 100)])
+
+
+@pytest.mark.parametrize("yielding_count", [1, 2, 3])
+@pytest.mark.parametrize("delay_s", [0.25, 1.0, 6.0])
+def test_yielding_workers_relieve_an_owner_that_sleeps(start_pool, yielding_count, delay_s):
+    pool = start_pool([40] * 3)
+    clients = start_streams(pool)
+    for worker in pool.workers[:yielding_count]:
+        change_limits(worker, is_yielding=True)
+    pool.run_for(delay_s)
+    change_limits(find_owner(pool), cpu_fraction=0.001)
+    wait_for_uninterrupted_streams(pool, clients)
