@@ -82,4 +82,4 @@ AVX2's tile issues 74 vector operations for 32 multiplications, against 64 in th
 ## Build time
 
 The portable kernels took 96 s of 165 s of CPU time without debug information, since every tile inlined an emulated FMA. With that and three other operations out of line they take 14 s.
-With `-g0` and one compiler for each source, `pip install` takes 54 s on two busy cores, instead of about three minutes. The portable kernels' speed was not compared.
+With `-g0` and one compiler for each source, `pip install` takes 54 s on two busy cores, instead of about three minutes. The portable kernels also took 0.3 to 0.8 times their former time on x86-64, in two noisy rounds.
