@@ -65,8 +65,12 @@ the page does not show, and each pipeline adds up to 100 moves. `Prefer: return=
 
 A throttle to 30% with rebalancing on made no slow period in the first real trial, since the layers moved within seconds. It was listed under the events only.
 
+That pool was stopped, and started again an hour after its burst. The default range then listed the burst with its key, the throttled desktop, the failover, the restart, and the
+54 minutes without a coordinator.
+
 ## Left open
 
+- "Requests at once" adds a point's peaks of running and of waiting requests, which is an upper bound: 41 with points of 20 s, and 35 with points of 2 s.
 - "What happened then" is coincidence in time. In one trial a test on the same cores caused a slow period, and the page named a desktop whose throttle began in its last second.
 - The thresholds are fixed. A pool whose usual first token takes over 10 s has one long slow period for each working day.
 - Rows have no checksum.
