@@ -98,3 +98,7 @@ Fourteen random days of 8 to 16 desktops, one run each on 01f0989 and c6d046f1. 
 | Days with a pause over 10 s | 1 | 2 |
 
 The mean gain is 3.5 ± 1.6 points. Three days lost: 1051 (-8.7; overloaded, with long prompts), 1048 (-6, with a pause of 18.5 s) and 1054 (-2).
+
+## After the adaptive copies and the cheaper frames
+
+Question: with copies that find their own rate, whole-frame encryption and urgent weights for a layer's only standby, do transfers end at real size, and does the crash's pause fall below 10 s?
