@@ -44,6 +44,7 @@ WEIGHT_SCALE = 16  # divides the weights further, since one machine copies them 
 PROMPT_TOKENS = LengthDistribution(median=4, sigma=0.5, max=16)
 START_TIMEOUT_S = 600.0
 SETTLING_S = 15.0
+PROGRESS_INTERVAL_S = 10.0
 LOG_EVENTS = {
     "lease expiries": "the lease has expired",
     "failovers": " is unreachable| has reconnected",
@@ -146,7 +147,9 @@ async def generate_load(
         load.start_closed_loop(options.stream_count)
         async with asyncio.timeout(START_TIMEOUT_S):
             while load.started_client_count < options.stream_count:
-                await asyncio.sleep(1)
+                await asyncio.sleep(PROGRESS_INTERVAL_S)
+                counts = load.started_client_count, load.count_running_streams()
+                print(f"{counts[0]} clients started, {counts[1]} streams run", flush=True)
         await asyncio.sleep(SETTLING_S)
         phases["Healthy"] = await measure_phase("Healthy", pool, processes, options.duration_s)
         if len(urls) > 1:
