@@ -133,7 +133,7 @@ def test_excess_charge_of_yesterday_gives_no_tokens_above_todays_limit():
     harness.advance_day()
     harness.admit_request("b", create_admission("other"))  # reserves all that is left
     harness.ledger.connect_gateway("a")
-    harness.send_report("a", "request", "running", 0, 10)
+    harness.apply_report("a", Report("request", 0, "running", create_chunk(0, 10)))
     harness.send_report("a", "request", "completed", 10, 500)
     harness.send_report("b", "other", "completed", 0, harness.read_state("other").max_tokens)
     assert count_charged_tokens(harness, harness.day_index) == DAILY_LIMIT - PROMPT_TOKEN_COUNT
@@ -203,3 +203,17 @@ def test_next_ledger_finishes_a_deletion(transaction_count):
     harness.commit_log()
     assert not harness.read_prefix("ledger/")
     assert count_charged_tokens(harness) == 200 * 256
+
+
+def test_next_ledger_confirms_a_running_request_without_a_write():
+    harness = start_request()
+    harness.restart_ledger()
+    harness.ledger.connect_gateway("a")
+    harness.updates["a"].clear()
+    harness.apply_report("a", Report("request", 0, "running", create_chunk(0, 10)))
+    assert harness.ledger.writer.log.merge_batch(max_bytes=1000) == ({}, 1)
+    harness.commit_log()
+    assert harness.updates["a"][-1].granted_count == GRANT_TOKEN_COUNT
+    harness.ledger.handle_tick(1, is_serving=True)
+    harness.commit_log()
+    assert harness.read_token_ids("request") == list(range(10))

@@ -27,7 +27,7 @@ def test_invariants_hold(seed):
 
 
 def grant_before_commit(monkeypatch):
-    replace_source(monkeypatch, RequestWriter, "save_request", "self.is_store_failing", "True")
+    replace_source(monkeypatch, RequestWriter, "_log_writes", "self.is_store_failing", "True")
 
 
 def compute_beyond_grant(monkeypatch):

@@ -24,6 +24,7 @@ LEADER_PREFIX = "control/leaders/"
 LEDGER_KEY = "control/ledger"
 DRAINED_PREFIX = "control/drained/"
 PLAN_PREFIX = "plans/"
+PIPELINES_PER_LEDGER_LOAD = 7  # their requests cost the ledger as much as leading one pipeline
 
 
 def get_leader_key(pipeline_id: int) -> str:
@@ -65,8 +66,12 @@ class ControlState:
     pool_limits: StoredPoolLimits = field(default_factory=StoredPoolLimits)
 
     def assign_leaders(self, eligible_coordinators: list[str]) -> dict[int, str]:
-        """Give each leaderless pipeline to the eligible coordinator that leads the fewest."""
+        """Give each leaderless pipeline to the eligible coordinator with the least work."""
         counts = Counter(claim.rpartition(" ")[0] for claim, _ in self.leaders.values())
+        ledger_name = self.ledger[0].rpartition(" ")[0] if self.ledger else None
+        counts[ledger_name or next(iter(self.coordinators), "")] += (
+            len(self.layout.pipelines) // PIPELINES_PER_LEDGER_LOAD
+        )
         leaders = {}
         for pipeline_id in sorted(self.layout.pipelines.keys() - self.leaders.keys()):
             if name := min(eligible_coordinators, key=counts.__getitem__, default=None):

@@ -259,8 +259,9 @@ class RequestLedger:
         outbox.added_token_count += added_count
         # A watcher takes an update without tokens as the progress of a prefill.
         needs_update = bool(request.watcher_ids) and not added_count
+        is_new_serial = False
         if report.status != "partial":
-            needs_update |= request.serials.get(gateway_id) != report.serial
+            is_new_serial = request.serials.get(gateway_id) != report.serial
             request.serials[gateway_id], request.choice_count = report.serial, report.choice_count
             request.watcher_ids.discard(gateway_id)
             if report.is_watched:
@@ -270,15 +271,22 @@ class RequestLedger:
                 needs_update = True
             self._apply_status(gateway_id, request, report)
         needs_update |= request.state.phase is not previous.phase
+        if is_new_serial:
+            # A new ledger gets such a report for every stream, and resumes wait behind its writes.
+            is_unchanged = report.status == "running" and request.has_only_new_tokens
+            needs_update |= report.is_watched or not is_unchanged
         if request.state.phase is RequestPhase.COMPLETED and previous.phase not in FINAL_PHASES:
             outbox.completed_count += 1
         has_cached_tokens = request.state.cached_token_count and not previous.cached_token_count
         is_due = request.has_full_tail or self.clock.is_activity_outdated(request)
         if self._raise_grants(request) or needs_update or has_cached_tokens or is_due:
             self._save_request(request)
-        elif request.state != request.logged_state:
-            self.writer.schedule_save(request)
-            if not previous.token_count:  # it may have left the queue
+        else:
+            if is_new_serial:
+                self.writer.confirm_request(request)
+            if request.state != request.logged_state:
+                self.writer.schedule_save(request)
+            if is_new_serial or not previous.token_count:  # it may have left the queue
                 self._index_request(request)
         if request.state.phase is not previous.phase:
             self._assign_slots(previous.key_id)

@@ -78,16 +78,25 @@ class RequestWriter:
         writes |= self._encode_state(request)
         if request.state.phase is RequestPhase.DELETED:
             writes = self._delete_content(request, writes)
-        updates = self._create_updates(request)
-        transaction = Transaction(writes, partial(self._publish, request, request.state, updates))
-        request.pending_save_count += 1
         request.used_s = self._clock.uptime_s
-        self.log.append_transaction(transaction)
-        if self.is_store_failing:
-            self.publish_unstored_grants(request)
+        size_bytes = self._log_writes(request, request.state, writes)
         for gateway_id in request.serials.keys() - request.state.grants.keys():
             if gateway_id not in request.watcher_ids:
                 del request.serials[gateway_id]
+        return size_bytes
+
+    def confirm_request(self, request: Request) -> None:
+        """Send the logged state to the request's gateways once the store has it."""
+        assert request.logged_state is not None
+        self._log_writes(request, request.logged_state, {})
+
+    def _log_writes(self, request: Request, state: RequestState, writes: Page) -> int:
+        updates = self._create_updates(request, state)
+        transaction = Transaction(writes, partial(self._publish, request, state, updates))
+        request.pending_save_count += 1
+        self.log.append_transaction(transaction)
+        if self.is_store_failing:
+            self.publish_unstored_grants(request)
         return transaction.size_bytes
 
     def save_new_tokens(self, elapsed_s: float) -> None:
@@ -106,7 +115,7 @@ class RequestWriter:
         state = request.state
         is_limited = self._accounts.get_limits(state.key_id).max_tokens_per_day is not None
         if request.stored_state and not (is_limited or state.is_background):
-            for gateway_id, update in self._create_updates(request).items():
+            for gateway_id, update in self._create_updates(request, state).items():
                 unstored = replace(update, state=request.stored_state, is_stored=False)
                 self.outboxes[gateway_id].updates.append(unstored)
 
@@ -138,8 +147,7 @@ class RequestWriter:
         request.logged_state = request.state
         return {layout.get_state_key(request.request_id, request.state): None}
 
-    def _create_updates(self, request: Request) -> dict[str, RequestUpdate]:
-        state = request.state
+    def _create_updates(self, request: Request, state: RequestState) -> dict[str, RequestUpdate]:
         grants = state.grants if state.phase is RequestPhase.RUNNING else {}
         return {
             gateway_id: RequestUpdate(

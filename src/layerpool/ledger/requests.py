@@ -69,6 +69,14 @@ class Request:
         return max(self.state.reserved_count - self.state.charged_usage.completion_token_count, 0)
 
     @property
+    def has_only_new_tokens(self) -> bool:
+        """Whether `state` equals `logged_state` but for its output."""
+        logged = self.logged_state
+        return logged is not None and logged == replace(
+            self.state, token_count=logged.token_count, tail=logged.tail
+        )
+
+    @property
     def has_full_tail(self) -> bool:
         tail = self.state.tail
         logprob_bytes = sum(map(len, tail.logprobs))

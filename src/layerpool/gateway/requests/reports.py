@@ -13,7 +13,8 @@ from layerpool.protocol.ledger import Reports
 
 WATCHED_INTERVAL_S = 0.1
 WATCHED_INTERVALS_PER_PERIOD = 5
-MAX_PERIODIC_REPORT_COUNT = 1000  # in one period; the others follow in the next ones
+MAX_PERIODIC_REPORT_COUNT = 100
+"""In one period; the others follow in the next ones. The ledger saves half as many."""
 MAX_MESSAGE_REPORT_COUNT = 128
 
 
