@@ -35,7 +35,9 @@ def count_committed_entries(controller):
 def test_lowered_limit_takes_weights_and_no_cache(start_pool, has_slow_disks):
     """A slow disk's read ends only after the worker has had to get below its limit."""
     pool, controller = start_costly_pool(start_pool, 2)
-    clients = start_streams(pool)
+    prompt_length, max_tokens = 50, 78  # few streams may end, and free memory, before that
+    clients = [pool.start_stream(prompt_length, max_tokens) for _ in range(STREAM_COUNT)]
+    pool.wait_until(lambda: all(client.token_count > 15 for client in clients), 300)
     worker = max(pool.workers, key=lambda machine: len(machine.node.decode_layers))
     for machine in pool.workers if has_slow_disks else ():
         machine.disk.read_bytes_per_s = LAYER_BYTES / (OWNED_EVICTION_DELAY_S + 1)
@@ -44,7 +46,7 @@ def test_lowered_limit_takes_weights_and_no_cache(start_pool, has_slow_disks):
     worker.apply_limits()
     pool.checker.record_fault()
     computed_count = controller.scheduler.committed_token_count
-    remaining_count = sum(MAX_TOKENS - client.token_count for client in clients)
+    remaining_count = sum(max_tokens - client.token_count for client in clients)
     pool.wait_until(lambda: all(client.is_done for client in clients), 200)
     assert bool(pool.counts["eviction"]) == has_slow_disks
     assert controller.scheduler.preemption_count == 0
