@@ -482,8 +482,6 @@ class CacheFollower:
         On a slow path, a gap fills the link like a copy, so it is one unless a microbatch waits.
         """
         node = self._node
-        assignment = node.assignment
-        slow_nodes = assignment.degraded_nodes | assignment.slow_port_nodes if assignment else ()
         is_decoding = any(stage.node == source.name for stage in node.plans[-1].stages)
         candidates = []
         for rank, (layer, holding) in enumerate(node.holdings.items()):
@@ -499,10 +497,8 @@ class CacheFollower:
                 continue
             if holding.is_deferred and not is_tail:
                 continue
-            if source.name in slow_nodes and not is_tail:
-                others = (s for s in self._sources.values() if s.name not in slow_nodes)
-                if any(layer in s.backlogs and s.backlogs[layer].lengths for s in others):
-                    continue
+            if not is_tail and self._has_better_source(source, layer):
+                continue
             if is_tail:
                 traffic_class = TrafficClass.TAIL
             elif backlog.is_gap:
@@ -519,6 +515,22 @@ class CacheFollower:
             ]
         candidates.sort(key=lambda candidate: candidate[0])
         return next((c for c in candidates if self._pulls.has_unrequested_entries(c[1])), None)
+
+    def _has_better_source(self, source: Source, layer: int) -> bool:
+        """Avoid a slow source, and an owner whose link the leader has given to other copies."""
+        if not (assignment := self._node.assignment):
+            return False
+        slow_nodes = assignment.degraded_nodes | assignment.slow_port_nodes
+        names = {
+            other.name
+            for other in self._sources.values()
+            if other is not source and other.name not in slow_nodes
+            if layer in other.backlogs and other.backlogs[layer].lengths
+        }
+        if source.name in slow_nodes:
+            return bool(names)
+        is_gap = source.backlogs[layer].is_gap
+        return assignment.standby_sources.get(layer) in names and not is_gap
 
     async def _wait_for_backlog(self, source: Source) -> tuple[Priority, Backlog]:
         while not (selection := self._select_backlog(source)):
