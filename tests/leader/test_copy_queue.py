@@ -111,3 +111,15 @@ def test_only_standby_of_a_layer_downloads_its_weights_urgently_and_one_at_a_tim
     assert list_urgent_downloads(pool, [1, 0]) == [("other", 1)]
     pool.third.report = replace(pool.other.report, disk_layers=frozenset([1]))
     assert list_urgent_downloads(pool, [1, 0], [1]) == []
+
+
+def test_most_advanced_copy_of_an_exposed_layer_goes_before_the_copies_of_the_target():
+    pool = ThreeMembers()
+    pool.third.report = replace(pool.third.report, cached_token_counts={0: pool.entry_count // 2})
+    assert pool.list_running_copies([2], [0], TARGET) == [("third", 0)]
+
+
+def test_first_standby_of_a_layer_goes_before_the_move_of_a_protected_one():
+    pool = ThreeMembers()
+    pool.third.report = replace(pool.third.report, cached_token_counts={2: pool.entry_count})
+    assert pool.list_running_copies([2, 0], [2], TARGET) == [("other", 0), ("third", 2)]

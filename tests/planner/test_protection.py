@@ -44,3 +44,23 @@ def test_node_that_returns_to_a_full_pool_gets_its_layers_back():
     pool.nodes[name].disk = set(range(40))
     assert list(get_owners(pool.run(120).routes.decode).values()).count(name) >= 6
     assert pool.predict_rate() > 0.9 * rate
+
+
+def test_advanced_copy_of_an_exposed_layer_finishes_on_a_node_that_no_plan_selected():
+    pool = Pool([(1.0, 64)] * 5 + [(0.2, 64)], 20, 150).run(5).run(20, 100)
+    layer, slow_node = 10, pool.nodes["node-05"]
+    for name, node in pool.nodes.items():
+        if name != get_owners(pool.routes.decode)[layer]:
+            node.cached.discard(layer)
+    slow_node.progress["cache", layer] = 0.7
+    pool.planner._view_key = None
+    assert layer in pool.run(5).nodes["node-05"].cached
+
+
+def test_layers_of_a_draining_owner_keep_their_standbys_until_they_have_moved():
+    pool = Pool([(1.0, 32)] * 2 + [(0.7, 30)] * 2 + [(0.45, 15)] * 3, 40, 230).run(5).run(25, 100)
+    pool.nodes["node-00"].is_leaving = True
+    exposed_layers = set(list_single_layers(pool))
+    while layers := Routes(pool.run(1).routes.decode).get_layers().get("node-00"):
+        assert layers.isdisjoint(set(list_single_layers(pool)) - exposed_layers)
+        assert pool.now_s < 200

@@ -19,6 +19,7 @@ from layerpool.protocol.plans import get_owners
 
 MIN_QUEUED_DURATION_S = 1.0  # of the destination's link; a shorter copy does not wait
 RATE_WINDOW_S = 3.0
+PROGRESS_STEP_COUNT = 10  # copies within one step of each other count as equally advanced
 MIN_LINK_SHARE = 0.1  # a copy that uses less of a link lets another one use that link too
 
 
@@ -166,18 +167,29 @@ class CopyQueue:
         running: dict[Move, _Progress],
         is_recovering: bool,
     ) -> list[Move]:
-        """A cache that only leaving nodes have goes first, since its loss would cause a replay."""
-        nodes = self._views.all_nodes
-        safe_layers = set(chain(*(v for k, v in warm_layers.items() if not nodes[k].is_leaving)))
+        """The fewer warm copies of a cache the staying nodes have, the sooner it is copied.
 
+        Any copy protects a layer that has fewer than two, so the most advanced one goes first.
+        """
+        nodes = self._views.all_nodes
+        copy_counts = Counter(
+            chain(*(v for k, v in warm_layers.items() if not nodes[k].is_leaving))
+        )
         counts: Counter[Member] = Counter()
         ranks = {}
         for move in moves:
             counts[move.destination] += 1
+            copy_count, missing_bytes = copy_counts[move.layer], self._count_missing_bytes(move)
+            progress = (
+                PROGRESS_STEP_COUNT * move.present_bytes // (move.present_bytes + missing_bytes + 1)
+            )
             ranks[move] = (
-                (move.layer in safe_layers and not is_recovering) or not _is_required(move),
-                move.layer in safe_layers,
+                not (is_recovering and _is_required(move)),
+                copy_count > 0,
                 not _is_urgent(move),
+                copy_count > 1,
+                copy_count > 1 and not _is_required(move),
+                -progress,
                 not _is_required(move),
                 move not in running,
                 not move.present_bytes,

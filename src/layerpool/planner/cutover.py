@@ -115,6 +115,8 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         may_keep_copies,
         is_moving,
         is_evicting & target.may_evict,
+        # A leaving owner may be switched off at any time.
+        is_guarded=snapshot.is_leaving[snapshot.plan[0]] & (not target.awaits_memory),
         is_repair_urgent=not target.is_critical(),
     )
     return fit_claims(snapshot, claims)

@@ -16,6 +16,7 @@ from layerpool.planner.waits import find_copy_sources
 from layerpool.protocol.plans import Holding
 
 LOST_RANGE_DISTANCE = 4  # between layers that are expected to lose their caches together
+MAX_STARTED_BACKLOG_RATIO = 0.85  # of the cache in use, which also counts unwritten entries
 
 
 @dataclass(frozen=True)
@@ -77,13 +78,14 @@ def claim_replicas(
     may_keep_copies: BoolArray,
     is_moving: bool,
     is_evicting: BoolArray,
+    is_guarded: BoolArray,
     is_repair_urgent: bool,
 ) -> Iterator[Claim]:
     """Yield `target` and the replicas around it, in the order in which they get memory.
 
     Only the nodes of `may_keep_copies` keep second copies. While `is_moving`, `standbys` may be
     outdated, so other caches stay too. The target's replicas in `is_evicting` take the memory of
-    second copies; the others wait until those have moved.
+    second copies, except of the layers in `is_guarded`; the others wait until those have moved.
     """
     empty_mask = np.zeros_like(snapshot.is_loaded)
     is_partial = ~snapshot.is_cached & (snapshot.backlogs < snapshot.view.demand.used_token_count)
@@ -116,6 +118,7 @@ def claim_replicas(
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
         preference += 0.15 * (snapshot.is_loaded | snapshot.is_stored)
         existing = snapshot.select_second_copies(preference) & may_keep_copies[:, None]
+        yield Claim(empty_mask, existing & is_guarded & is_standby_node, is_urgent=True)
         if not is_moving:  # any other node's copy stays only if another one will replace it
             existing &= is_standby_node | second.any(axis=0)
         # A layer for which no copy is planned leaves its memory to a later layer's first copy.
@@ -129,6 +132,8 @@ def claim_replicas(
         is_replaced = second.any(axis=0) & bool(snapshot.view.demand.running_count)
         is_replaced &= ~(second & snapshot.is_cached & ~existing).any(axis=0)
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
+        started = _select_started_copies(snapshot) & second.any(axis=0)
+        yield Claim(empty_mask, started, is_repair_urgent, ranks=snapshot.backlogs)
         yield from (target, surviving[1])
         is_other_domain = snapshot.is_other_domain
         is_fit = is_standby_node & ~snapshot.is_impaired[:, None]  # to take a layer over
@@ -167,6 +172,20 @@ def claim_replicas(
     ):  # a later target is likely to need what an earlier one began
         is_started = snapshot.create_mask(node.received_weight_bytes for node in snapshot.nodes)
         yield Claim(is_started & is_standby_node, empty_mask)
+
+
+def _select_started_copies(snapshot: Snapshot) -> BoolArray:
+    """Select the most advanced copy of each layer that lacks a second one on a usable node.
+
+    It ends the layer's exposure soonest, whichever node the newest plans prefer.
+    """
+    is_other = ~snapshot.get_owner_masks(snapshot.plan)[0]
+    is_exposed = ~(snapshot.is_cached & is_other)[snapshot.is_usable].any(axis=0)
+    is_candidate = is_other & (find_standby_nodes(snapshot) & ~snapshot.is_impaired)[:, None]
+    backlogs = np.where(is_candidate & is_exposed, snapshot.backlogs, np.inf)
+    is_started = backlogs < MAX_STARTED_BACKLOG_RATIO * snapshot.view.demand.used_token_count
+    is_selected: BoolArray = snapshot.get_owner_masks(backlogs.argmin(axis=0)[None])[0] & is_started
+    return is_selected
 
 
 def _rank_standby_weights(snapshot: Snapshot, mask: BoolArray, is_decode: BoolArray) -> FloatArray:

@@ -78,6 +78,11 @@ class Target:
         return self.now_s - self._blocked_since_s > self._parameters.stall_timeout_s
 
     @property
+    def awaits_memory(self) -> bool:
+        """Whether an overdue move has no possible transfer now."""
+        return self._blocked_since_s < math.inf
+
+    @property
     def idle_s(self) -> float:
         """The time since a transfer last advanced, or since the pool changed."""
         return self.now_s - self._transferred_at_s
