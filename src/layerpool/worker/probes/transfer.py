@@ -24,7 +24,7 @@ from layerpool.worker.probes.link import get_download_bytes
 WINDOW_S = 0.015  # at the port's rate, beside the round trip; it bounds the queue at a full link
 WINDOW_CHUNK_COUNT = 4
 RAMP_FRACTION = 0.2  # of the duration; it covers slow start, and downloads that start later
-PORT_TEST_DURATION_S = 0.4
+PORT_TEST_STEP_S, PORT_TEST_STEP_COUNT = 0.1, 5
 PORT_TEST_WINDOW_S = 0.02  # as WINDOW_S, for all sources together
 
 
@@ -44,21 +44,32 @@ async def _download_forever(
 async def measure_sustained_rate(
     endpoint: Endpoint, sources: Sequence[Address], estimated_bytes_per_s: float
 ) -> float:
-    """Return the rate of all incoming traffic while downloads from `sources` fill the port."""
+    """Return the rate of all incoming traffic while downloads from `sources` fill the port.
+
+    The fastest step is omitted, since a large frame counts at once.
+    """
     link = endpoint.link
+    steps: list[tuple[int, float]] = []  # the size and duration of each
+
+    async def measure_steps() -> None:
+        for _ in range(PORT_TEST_STEP_COUNT):
+            start_s, start_bytes = get_time_s(), link.received_bytes
+            await asyncio.sleep(PORT_TEST_STEP_S)
+            steps.append((link.received_bytes - start_bytes, get_time_s() - start_s))
+
     window_bytes = estimated_bytes_per_s * (PORT_TEST_WINDOW_S / len(sources) + link.round_trip_s)
     async with contextlib.AsyncExitStack() as stack:
         connections = [
             await stack.enter_async_context(endpoint.connect(address, "weights"))
             for address in sources
         ]
-        start_s, start_bytes = get_time_s(), link.received_bytes
         await run_concurrently(
-            asyncio.sleep(PORT_TEST_DURATION_S),
+            measure_steps(),
             *(_download_forever(connection, window_bytes) for connection in connections),
             return_when=asyncio.FIRST_COMPLETED,
         )
-        return (link.received_bytes - start_bytes) / (get_time_s() - start_s)
+    steps.remove(max(steps, key=lambda step: step[0] / step[1]))
+    return sum(size_bytes for size_bytes, _ in steps) / sum(duration_s for _, duration_s in steps)
 
 
 async def run_transfer_test(
