@@ -104,5 +104,7 @@ Mean tokens/s in the 60 s after the event. Other changes moved the first plan be
 | Also at most half of the slow desktop's outgoing link for pushes; not kept | 122, 139, 85, 112 | The same |
 | **With 25% of the port for pushes** | 125, 140, 110, 123 | 2.8, 1.7, 3.3, 2.9 |
 
+A first version applied these limits to every slow port. In a pool of four whose planner keeps such a desktop as an owner, its standbys then never became warm. They now apply only while its layers move away.
+
 **Still open:** a cutover away from a slow port waits for up to 2% of each moved layer, and the first one for what the desktop wrote in the second before its estimate fell. That is the pause of about 3 s. And a layer without a warm copy
 crosses the port at 2 to 4 MB/s beside its own activations, which takes minutes.

@@ -65,6 +65,10 @@ def test_owner_behind_a_slow_port_defers_its_standbys_but_not_the_layers_of_the_
     assert pool.list_running_copies([0, 2], [], TARGET) == [("other", 0), ("other", 2)]
     pool.epochs.get_pinned_layers = lambda member, route=None: {3} if member is pool.other else ()
     assert pool.list_running_copies([0, 2, 3], [], TARGET) == [("other", 2), ("other", 3)]
+    assert pool.reconciler.is_shedding(pool.other)
+    target = Routes((Stage("owner", 0, 3), Stage("other", 3, len(ALL_LAYERS))))
+    assert ("other", 0) in pool.list_running_copies([0, 3], [], target)
+    assert not pool.reconciler.is_shedding(pool.other)
 
 
 def test_other_copies_leave_the_links_of_a_recovery_alone():

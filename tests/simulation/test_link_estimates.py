@@ -1,6 +1,5 @@
 """Workers' estimates of their ports, and the sources of weights at a cold start."""
 
-import asyncio
 from pathlib import Path
 
 import pytest
@@ -50,16 +49,6 @@ def test_a_slowed_port_lowers_only_its_own_estimate_within_seconds_and_recovers(
     run.pool.limit_link(victim, None)
     run.advance_to(32)
     assert min(get_estimate_ratios(run).values()) > 0.5
-
-
-def test_an_owner_behind_a_slowed_port_gets_pushes_only_for_its_own_layers(run):
-    run.world.driver.create_task(asyncio.to_thread(run.pool.admin.set_rebalancing, False))
-    name = run.pool.workers["a"].node.plans[-1].stages[1].node
-    node = run.pool.workers[name].node
-    assert node._port._follower._live_layers - node.owned_layers
-    run.pool.limit_link(name, PORT_BYTES_PER_S / 10)
-    run.advance_to(3)
-    assert node.owned_layers and node._port._follower._live_layers <= node.owned_layers
 
 
 @pytest.mark.parametrize("quota_s", [0.01, 0.03])

@@ -42,7 +42,8 @@ class AssignmentSender:
         remote_rate = term.views.remote_copy_rates.get(member.name, 0.0)
         slow_port_nodes = term.views.list_slow_port_nodes()
         rates = (link_rate, uplink_rate, remote_rate)
-        pacing = (degraded_nodes, slow_port_nodes, is_stopped, switches, rates)
+        is_shedding = term.reconciler.is_shedding(member)
+        pacing = (degraded_nodes, slow_port_nodes, is_shedding, is_stopped, switches, rates)
         incarnations = frozenset(other.incarnation for other in connected.values())
         settlement = term.epochs.settlement
         is_catching_up = settlement is not None and settlement.step is SettlementStep.CATCHING_UP
@@ -73,5 +74,6 @@ class AssignmentSender:
             standby_sources=standby_sources,
             accepted_drafts=tuple(term.scheduler.list_accepted_drafts()),
             slow_port_nodes=slow_port_nodes,
+            is_shedding=is_shedding,
         )
         term.port.send_to_worker(member.name, assignment)

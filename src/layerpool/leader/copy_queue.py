@@ -15,6 +15,7 @@ from layerpool.leader.epochs import EpochManager
 from layerpool.leader.members import Member
 from layerpool.leader.moves import Content, Move, MoveState, Purpose
 from layerpool.leader.views import ViewTable
+from layerpool.planner.interface import Routes
 from layerpool.protocol.plans import get_owners
 
 MIN_QUEUED_DURATION_S = 1.0  # of the destination's link; a shorter copy does not wait
@@ -41,6 +42,7 @@ class CopyQueue:
     def __init__(self, entry_bytes: int, epochs: EpochManager, views: ViewTable) -> None:
         self.deferred_layers: dict[Member, set[int]] = {}
         self.standby_sources: dict[Member, dict[int, str]] = {}  # as in `Assignment`
+        self.shedding_members: set[Member] = set()  # see `Assignment.is_shedding`
         self.urgent_downloads: dict[Member, int] = {}  # the layer, by standby
         self._urgent_senders: set[str] = set()  # of the running copies that are urgent
         self._urgent_receivers: set[str] = set()
@@ -50,15 +52,21 @@ class CopyQueue:
         self._running: dict[Move, _Progress] = {}
 
     def update_queue(
-        self, now_s: float, members: Collection[Member], moves: list[Move], is_recovering: bool
+        self,
+        now_s: float,
+        members: Collection[Member],
+        target: Routes,
+        moves: list[Move],
+        is_recovering: bool,
     ) -> None:
         """Select the copies that run. Each destination's `moves` are in its order of transfers."""
         nodes, previous = self._views.all_nodes, self._running
         self.deferred_layers, self._running = defaultdict(set), {}
         previous_sources, self.standby_sources = self.standby_sources, defaultdict(dict)
         self._urgent_senders, self._urgent_receivers = set(), set()
+        self.shedding_members = set()
         if not is_recovering:
-            self._shed_standbys(members, moves)
+            self._shed_standbys(members, target)
         moves = [
             move
             for move in moves
@@ -102,17 +110,19 @@ class CopyQueue:
                 self._urgent_senders.update(filter(None, [source]))
                 self._urgent_receivers.add(name)
 
-    def _shed_standbys(self, members: Collection[Member], moves: list[Move]) -> None:
-        """An owner behind a slow port keeps no other layer current, unless the target needs it.
+    def _shed_standbys(self, members: Collection[Member], target: Routes) -> None:
+        """Until its layers have left a slow port, an owner keeps no standby current.
 
         Pushes slow down with the tokens, so no limit on their rate would ever free that port.
         """
-        slow_names = self._views.list_slow_port_nodes()
+        slow_names = self._views.list_slow_port_nodes() if target.decode else ()
         for member in (member for member in members if member.name in slow_names):
-            if owned_layers := self._epochs.get_pinned_layers(member):
-                required = {m.layer for m in moves if m.destination is member and _is_required(m)}
+            owned_layers = self._epochs.get_pinned_layers(member)
+            target_layers = target.get_layers().get(member.name, frozenset())
+            if not target_layers.issuperset(owned_layers):
+                self.shedding_members.add(member)
                 layers = {holding.layer for holding in member.holdings or () if holding.has_cache}
-                self.deferred_layers[member] = layers.difference(owned_layers, required)
+                self.deferred_layers[member] = layers.difference(owned_layers, target_layers)
 
     def select_urgent_downloads(self, members: Collection[Member]) -> None:
         """Complete the standbys that have a layer's only other cache, but lack its weights.

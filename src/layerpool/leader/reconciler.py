@@ -58,7 +58,9 @@ class Reconciler:
             elif name in healthy and self._follows_decision(member, decision):
                 member.holdings = decision.holdings.get(name, ())
         self.moves.update_moves(self._members.connected.values(), decision.target)
-        self._copies.update_queue(now_s, healthy.values(), self.moves.list_moves(), is_recovering)
+        self._copies.update_queue(
+            now_s, healthy.values(), decision.target, self.moves.list_moves(), is_recovering
+        )
         self._copies.select_urgent_downloads(() if is_recovering else healthy.values())
 
     def get_holdings(self, member: Member, is_pinned: bool) -> tuple[Holding, ...]:
@@ -82,6 +84,9 @@ class Reconciler:
             for layer in self._views.list_pinned_files(member)
             if all(holding.layer != layer for holding in holdings)
         )
+
+    def is_shedding(self, member: Member) -> bool:
+        return member in self._copies.shedding_members
 
     def get_standby_sources(self, member: Member) -> dict[int, str]:
         return self._copies.standby_sources.get(member, {})

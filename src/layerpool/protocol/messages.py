@@ -206,6 +206,7 @@ class Assignment(Message, frozen=True):
     # Of the rows in flight, which may no longer pass the owners that computed those drafts.
     accepted_drafts: tuple[AcceptedDraft, ...] = ()
     slow_port_nodes: frozenset[str] = frozenset()  # far below the pipeline's typical rate
+    is_shedding: bool = False  # layers are moving away from this worker's slow port
 
 
 class LiveSequences(Message, frozen=True):

@@ -36,8 +36,8 @@ DECODE_RATE_SHARES = RATE_SHARES | {
 THROTTLED_DECODE_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.REPAIR: 0.15}
 """For such a node while it is throttled, since a copy also uses the quota of the next step."""
 
-SLOW_PORT_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.URGENT: 0.2, TrafficClass.REPAIR: 0.2}
-"""For such a node behind a slow port, where further copies would delay the first for minutes."""
+SHEDDING_RATE_SHARES = DECODE_RATE_SHARES | {TrafficClass.URGENT: 0.2, TrafficClass.REPAIR: 0.2}
+"""For such a node while layers leave its slow port; further copies would delay the first."""
 
 QUEUEING_RATE_SHARES = {TrafficClass.URGENT: 1.5}
 """Replace those while a queue is allowed: at a throttled node, or while no tokens flow."""
@@ -219,7 +219,7 @@ class Link:
         is_stopped: bool = False,
         is_throttled: bool = False,
         is_decoding: bool = False,
-        has_slow_port: bool = False,
+        is_shedding: bool = False,
     ) -> None:
         """`is_stopped` describes the pipeline; the other flags describe this node."""
         self.is_stopped, self.is_throttled = is_stopped, is_throttled
@@ -227,7 +227,7 @@ class Link:
         is_decoding &= not is_stopped
         self._assigned_bytes_per_s = bytes_per_s
         self._update_rate()
-        decode_shares = SLOW_PORT_RATE_SHARES if has_slow_port else DECODE_RATE_SHARES
+        decode_shares = SHEDDING_RATE_SHARES if is_shedding else DECODE_RATE_SHARES
         decode_shares = THROTTLED_DECODE_RATE_SHARES if is_throttled else decode_shares
         shares = decode_shares if is_decoding else RATE_SHARES
         for scheduler in (self.ingress, self.egress):

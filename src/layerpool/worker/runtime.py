@@ -293,7 +293,7 @@ class WorkerRuntime:
                 assignment.is_stopped,
                 is_throttled,
                 is_decoding,
-                self.node.name in assignment.slow_port_nodes,
+                assignment.is_shedding,
             )
             self._endpoint.link.uplink.set_topology(
                 self.node.name,

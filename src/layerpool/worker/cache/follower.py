@@ -56,7 +56,7 @@ RETRY_DELAY_S = 0.1
 LATE_ANSWER_S = 0.6
 SUSPENSION_DURATION_S = 8.0
 IDLE_CHECK_INTERVAL_S = 5.0
-SLOW_PORT_PUSH_SHARE = 0.25  # of the link of an owner behind a slow port
+SHEDDING_PUSH_SHARE = 0.25  # of a slow port, while layers move away from it
 
 logger = logging.getLogger(__name__)
 
@@ -367,8 +367,8 @@ class CacheFollower:
                 self._push_limiter.max_bytes_per_s,
                 self._endpoint.link.bytes_per_s,
             )
-            if self._node.owned_layers and self._has_slow_port(self._node.name) and link_rate:
-                max_rate = min(max_rate, SLOW_PORT_PUSH_SHARE * link_rate)
+            if assignment.is_shedding and link_rate:
+                max_rate = min(max_rate, SHEDDING_PUSH_SHARE * link_rate)
             is_urgent = any(map(self._is_needed, live_layers))
             connection.send(
                 Subscribe(
