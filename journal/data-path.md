@@ -78,6 +78,8 @@ It read its sockets 375 times a second, for about 50 frames.
 So TLS still authenticates both ends, and each then sends a random key through it. The nonce is the frame's index, and the key is replaced every 64 GiB. The client's first frame stays a TLS record: release 0.4.0 and this code
 refuse each other with their versions, in both directions. With no TLS buffer in between, the reader knows how many bytes a frame lacks, so `SO_RCVLOWAT` is exact, and one wake-up replaces about ten.
 
+The first version authenticated a frame's lengths only with its body. A review showed that one raised length then made the reader swallow all later frames, while the connection counted as alive. The lengths now have a tag of their own.
+
 Milliseconds of thread time for one frame every 25 ms, on loopback at 120 MB/s; the sender's include its timer. Three alternated runs, of which these are the medians.
 
 | Frame | TLS: send, receive | Now |

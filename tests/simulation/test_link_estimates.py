@@ -1,10 +1,12 @@
 """Workers' estimates of their ports, and the sources of weights at a cold start."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from layerpool.protocol.epochs import get_owned_layers
 from layerpool.simulation.hardware import ONE_MACHINE, SEPARATE_MACHINES
 from layerpool.simulation.pool import SimulatedPool
 from layerpool.simulation.run import start_run
@@ -49,6 +51,18 @@ def test_a_slowed_port_lowers_only_its_own_estimate_within_seconds_and_recovers(
     run.pool.limit_link(victim, None)
     run.advance_to(32)
     assert min(get_estimate_ratios(run).values()) > 0.5
+
+
+def test_an_owner_behind_a_slowed_port_stops_following_the_layers_that_it_hands_over(run):
+    run.world.driver.create_task(asyncio.to_thread(run.pool.admin.set_rebalancing, True))
+    node = run.pool.workers[run.pool.workers["a"].node.plans[-1].stages[1].node].node
+    run.pool.limit_link(node.name, PORT_BYTES_PER_S / 30)
+    for step in range(1, 400):
+        run.advance_to(step / 20)
+        kept_layers = get_owned_layers(node.plans[-1:], node.name, node.stamp.incarnation)
+        if moved_layers := node.decode_layers - kept_layers:
+            break
+    assert moved_layers and moved_layers.isdisjoint(node._port._follower._live_layers)
 
 
 @pytest.mark.parametrize("quota_s", [0.01, 0.03])

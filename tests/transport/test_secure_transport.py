@@ -9,7 +9,6 @@ from layerpool.protocol.messages import LocateWeights
 from layerpool.settings import Address
 from layerpool.transport import connection as connection_module
 from layerpool.transport import frame_cipher
-from layerpool.transport.connection import CONNECTION_ERRORS
 from layerpool.transport.frame_cipher import KEY_BYTES, FrameCipher
 from layerpool.transport.frames import PREFIX, ProtocolError
 from tests.transport.test_endpoint import TIMEOUT_S, server  # noqa: F401
@@ -71,14 +70,15 @@ async def test_no_plaintext_crosses_the_network(relay, part_bytes, repeat_count)
     [
         (lambda data: data[:-20] + bytes([data[-20] ^ 1]) + data[-19:], 0),
         (lambda data: PREFIX.pack(*reversed(PREFIX.unpack_from(data))) + data[PREFIX.size :], 0),
+        (lambda data: data[:6] + bytes([data[6] ^ 1]) + data[7:], 0),
         (lambda data: 2 * data, 1),
     ],
-    ids=["changed payload", "changed prefix", "repeated frame"],
+    ids=["changed payload", "swapped lengths", "raised length", "repeated frame"],
 )
 async def test_a_changed_frame_ends_the_connection(relay, change_request, message_count):
     async with relay.connect() as connection:
         relay.change_request = change_request
-        with pytest.raises(CONNECTION_ERRORS):
+        with pytest.raises((EOFError, ConnectionError)):
             for _ in range(2):
                 await echo_payload(connection, SECRET)
     assert len(relay.messages) == message_count
@@ -94,8 +94,8 @@ async def test_a_large_frame_on_a_slow_link_counts_as_activity(relay, monkeypatc
 def test_both_ends_replace_the_key_after_the_same_frame(monkeypatch):
     monkeypatch.setattr(frame_cipher, "KEY_UPDATE_BYTES", 100)
     sender, receiver = FrameCipher(bytes(KEY_BYTES)), FrameCipher(bytes(KEY_BYTES))
-    prefix = PREFIX.pack(len(SECRET), 0)
-    ciphertexts = [bytes(sender.encrypt_frame([prefix, SECRET])[PREFIX.size :]) for _ in range(20)]
+    prefix, head_bytes = PREFIX.pack(len(SECRET), 0), PREFIX.size + frame_cipher.PREFIX_TAG_BYTES
+    ciphertexts = [bytes(sender.encrypt_frame([prefix, SECRET])[head_bytes:]) for _ in range(20)]
     assert len(set(ciphertexts)) == 20
     for ciphertext in ciphertexts:
         receiver.decrypt_frame(prefix, ciphertext, body := memoryview(bytearray(len(SECRET))))

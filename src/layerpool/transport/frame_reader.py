@@ -13,7 +13,7 @@ from typing import cast
 
 import numpy as np
 
-from layerpool.transport.frame_cipher import TAG_BYTES, FrameCipher
+from layerpool.transport.frame_cipher import PREFIX_TAG_BYTES, TAG_BYTES, FrameCipher
 from layerpool.transport.frames import PREFIX, Buffer, ProtocolError, decode_prefix
 
 STAGING_BUFFER_BYTES = 64 * 2**10
@@ -125,12 +125,15 @@ class FrameReader(asyncio.BufferedProtocol):
                 tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size_bytes)
 
     def _split_frames(self, data: memoryview) -> None:
-        while len(data) >= PREFIX.size:
+        head_bytes = PREFIX.size + (PREFIX_TAG_BYTES if self.cipher else 0)
+        while len(data) >= head_bytes:
             prefix = bytes(data[: PREFIX.size])
+            if self.cipher:
+                self.cipher.verify_prefix(prefix, data[PREFIX.size : head_bytes])
             header_bytes, payload_bytes = decode_prefix(prefix)
             size_bytes = header_bytes + payload_bytes + (TAG_BYTES if self.cipher else 0)
-            body = data[PREFIX.size : PREFIX.size + size_bytes]
-            data = data[PREFIX.size + len(body) :]
+            body = data[head_bytes : head_bytes + size_bytes]
+            data = data[head_bytes + len(body) :]
             if len(body) < size_bytes:
                 buffer = _allocate_body(header_bytes, size_bytes)
                 buffer[: len(body)] = body
