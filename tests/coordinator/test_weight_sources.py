@@ -13,7 +13,7 @@ def locate_weights(switch, degraded_nodes=()):
     sessions = {
         name: SimpleNamespace(
             registration=SimpleNamespace(address=None, is_origin=name == "origin", switch=label),
-            report=SimpleNamespace(loaded_layers={0}, disk_layers=()),
+            report=SimpleNamespace(loaded_layers={0}, disk_layers=(), is_yielding=False),
             is_responsive=True,
         )
         for name, label in {"a": "east", "b": "", "origin": ""}.items()

@@ -133,7 +133,7 @@ def test_excess_charge_of_yesterday_gives_no_tokens_above_todays_limit():
     harness.advance_day()
     harness.admit_request("b", create_admission("other"))  # reserves all that is left
     harness.ledger.connect_gateway("a")
-    harness.apply_report("a", Report("request", 0, "running", create_chunk(0, 10)))
+    harness.send_report("a", "request", "running", 0, 10)
     harness.send_report("a", "request", "completed", 10, 500)
     harness.send_report("b", "other", "completed", 0, harness.read_state("other").max_tokens)
     assert count_charged_tokens(harness, harness.day_index) == DAILY_LIMIT - PROMPT_TOKEN_COUNT
