@@ -4,9 +4,11 @@ import asyncio
 import threading
 
 import aiohttp
+import msgspec
 import pytest
 
 from layerpool.gateway.bodies import MAX_BODY_BYTES
+from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
 from tests.gateway.fakes import wait_until
 from tests.gateway.test_answers import (
@@ -113,3 +115,15 @@ async def test_slow_tokenizer_does_not_block_the_loop(gateway, session, path):
     await read_json(session.get(f"{gateway.url}/v1/models"))
     may_end.set()
     await task
+
+
+async def test_client_that_reads_no_answer_is_disconnected(start_gateway, api_key):
+    gateway = await start_gateway(stall_timeout_s=0.5)
+    manifest = gateway.model.manifest
+    gateway.model.manifest = msgspec.structs.replace(manifest, max_context_tokens=2**17)
+    async with create_session(api_key) as session:
+        response = await session.post(f"{gateway.url}/tokenize", json={"prompt": "x" * 4_000_000})
+        assert response.status == 200
+        await asyncio.sleep(5)
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await response.read()

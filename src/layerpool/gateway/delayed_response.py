@@ -108,10 +108,19 @@ async def _wait_with_keep_alive(
 async def send_json_when_ready(
     request: web.Request, request_id: str, body: Coroutine[Any, Any, object]
 ) -> web.StreamResponse:
-    pieces = split_json(await wait_with_whitespace(request, body, request_id))
+    return await send_json(
+        request, await wait_with_whitespace(request, body, request_id), request_id
+    )
+
+
+async def send_json(
+    request: web.Request, body: object, request_id: str | None = None
+) -> web.StreamResponse:
+    """Return once at most `MAX_WRITE_BYTES` of `body` are left to write."""
+    pieces = split_json(body)
     content = pieces[0] if len(pieces) == 1 and isinstance(pieces[0], bytes) else None
     if content is not None and len(content) <= MAX_WRITE_BYTES and _STARTED_RESPONSE not in request:
-        headers = {_ID_HEADER: request_id}
+        headers = {_ID_HEADER: request_id} if request_id else {}
         return web.Response(body=content, headers=headers, content_type="application/json")
     await start_response(request, request_id, None if content is None else len(content))
     async for data in encode_pieces(pieces):

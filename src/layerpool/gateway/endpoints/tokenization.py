@@ -1,4 +1,7 @@
-"""`/tokenize` and `/detokenize`, in vLLM's format."""
+"""`/tokenize` and `/detokenize`, in vLLM's format.
+
+An answer is written within the reservation of its body, which bounds a key's unread answers.
+"""
 
 from __future__ import annotations
 
@@ -8,7 +11,8 @@ import msgspec
 from aiohttp import web
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
-from layerpool.gateway.http import ParameterError, convert_fields, create_json_response
+from layerpool.gateway.delayed_response import send_json
+from layerpool.gateway.http import ParameterError, convert_fields
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.openai.parameters import (
     ChatBody,
@@ -63,7 +67,7 @@ class TokenizationApi:
             web.post("/detokenize", self._detokenize_prompt),
         ]
 
-    async def _tokenize_prompt(self, request: web.Request) -> web.Response:
+    async def _tokenize_prompt(self, request: web.Request) -> web.StreamResponse:
         manifest = self._model.manifest
         async with reserve_body(request):
             fields = await read_json_object(request)
@@ -74,15 +78,10 @@ class TokenizationApi:
                 body = parse_body(fields, _MessagesBody, manifest.name)
             call = partial(_tokenize_body, body, self._model)
             token_ids = await self._admissions.run_tokenizer(request[API_KEY], call)
-            return create_json_response(
-                {
-                    "count": len(token_ids),
-                    "max_model_len": manifest.max_context_tokens,
-                    "tokens": token_ids,
-                }
-            )
+            sizes = {"count": len(token_ids), "max_model_len": manifest.max_context_tokens}
+            return await send_json(request, sizes | {"tokens": token_ids})
 
-    async def _detokenize_prompt(self, request: web.Request) -> web.Response:
+    async def _detokenize_prompt(self, request: web.Request) -> web.StreamResponse:
         manifest = self._model.manifest
         async with reserve_body(request):
             body = convert_fields(await read_json_object(request), _TokensBody)
@@ -93,4 +92,4 @@ class TokenizationApi:
                 raise ParameterError("tokens", problem, "context_length_exceeded")
             call = partial(_decode_tokens, body.tokens, self._model)
             text = await self._admissions.run_tokenizer(request[API_KEY], call)
-            return create_json_response({"prompt": text})
+            return await send_json(request, {"prompt": text})
