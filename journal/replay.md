@@ -107,3 +107,31 @@ With `--standby-mode off`, the throttled node of `render.toml` sends five or six
 before the slowdown kept reading weights from it, with a quarter of that link. A download now leaves a source that becomes throttled. The last cutover came
 after 136 s before that change, and after 107 s with it and the annealing search. Throughput then stayed at about 76% for the next 50 s, while the queued
 prompts drained, so the goal of 80% in 120 s is still missed. The longest pause was 2.6 s.
+
+## With two lanes and the delay cost
+
+One simulated run of b1cbf4b1 with `disk_gb = 200`. The holders were ten desktops with 41% of the speed, where the goal of 90 s and 300 s assumes 27%.
+442,000 entries pass about 50 layers, so all remaining speed would need 76 s for half of the streams and 280 s for all.
+
+| First stream | Half | 90% | All | Interrupted streams with an error |
+| --- | --- | --- | --- | --- |
+| 16 s | 146 s | 353 s | 506 s | 0 of 381 |
+
+Three requests of the busiest key, which had no token at the crash, ended after 600 s without one.
+
+| Where the time went | |
+| --- | --- |
+| 0 to 15 s | Loading weights |
+| 15 to 80 s | The desktops were 20 to 50% busy. The plan moved layers 8 to 14, and their caches filled one link for 30 s, although the replay recomputes them. New entries queued behind those copies, which caused a revocation, and then apparently a late handover: the prompt route was unused for 30 s. The first suspension now lasts 5 s. |
+| From 220 s | Those with replayed layers were 85 to 100% busy, and the others 43 to 80%. The decode route, with 290 resumed streams at a gap of 1.6 s and its part of the replay, took up to half of a node's time. |
+
+**The last replays were overtaken.** Once their chunks were issued, the queued new prompts started, and the short ones passed those chunks at every worker for up to 40 s.
+No short chunk of a new request is now issued while a replay's chunk is in flight. In the queue model, with the goal's loss of a quarter of the speed and a plan at once:
+
+| Two seeds | Half | All |
+| --- | --- | --- |
+| b1cbf4b1 | 75 s, 79 s | 323 s, 350 s |
+| The larger window; one seed | 75 s | 336 s |
+| And no overtaking | 75 s, 77 s | 302 s, 335 s |
+
+All remaining speed would need 186 s. The rest is the resumed streams, and the desktops that have few replayed layers.

@@ -226,3 +226,32 @@ and lengthened one gap by 0.8 s. A lower count must now gain that wait within 20
 | And this price | 2.27 to 3.03; one over 3 |
 
 This pool's decodes alone need 0.8 s of one desktop in each cycle, so it has no margin. In the queue model the price changes no throughput (+0.05 ± 0.13).
+
+## busy-hour: the roofline, and the price of a shorter first token
+
+A fluid model gives the bound. The whole pool is one divisible processor, decodes take 4.0 of its 14.2 speed at a gap of 0.2 s, and the events only remove speed. Medians of eight seeds:
+
+| Pool | First token p50, p99 |
+| --- | --- |
+| No fixed cost for prompts, no transit; first come, first served | 0.5 s, 3.6 s |
+| 20% fixed cost, stages 90% balanced, and 1 s of transit | 1.9 s, 6.6 s |
+| The same, shortest first | 1.5 s, 8.7 s |
+| Queue model, one plan without events | 1.6 s, 9.3 s |
+| Queue model, the logged plans and throttles, three seeds | 2.4 s, 17.8 s |
+
+So 2 s and 6 s need perfect sharing between the routes and instant moves. Half of the measured tail comes from the time after a slowdown, until the prompt route is balanced again.
+
+The weights of `DelayCost` can buy a part of the rest. Queue model:
+
+| Weights | busy-hour: p50, p99, gap | Nine saturated days: work; p50, p99 |
+| --- | --- | --- |
+| **As they are** | 2.4 s, 17.8 s, 0.18 s | |
+| `TRANSIT_WEIGHT` 1/30 | 2.2 s, 19.6 s, 0.18 s | |
+| `BACKLOG_DECAY_S` 2 | 2.4 s, 18.4 s, 0.18 s | |
+| `PROMPT_BACKLOG_WEIGHT` 1.2 and `TRANSIT_WEIGHT` 1/20 | 2.2 s, 17.5 s, 0.19 s | |
+| The same, `OVERFLOW_RATE_WEIGHT` 1 and `BACKLOG_DECAY_S` 2 | 2.2 s, 12.9 s, 0.19 s | -4.7 ± 0.7; 0.74 and 0.73 times |
+
+The last row costs nothing in an open loop, but the scheduler cannot tell that from a closed one: days with a gap of 0.24 to 0.29 s lost 1.5 to 3.2 points too.
+
+A real run of busy-hour.toml on 18 cores says nothing about these targets. Its 24 workers needed about 20 cores, so the gap was 0.65 s before any event, and the queue never drained
+(first token 9 s and 118 s). Its 64,266 compared tokens equalled the reference.

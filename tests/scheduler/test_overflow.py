@@ -66,3 +66,16 @@ def test_replays_on_a_route_that_is_slower_than_its_timing_resume_before_new_pro
     first_chunks = [b for b in pipeline.batches if b.route is Route.PROMPT]
     last_index = max(i for i, b in enumerate(first_chunks) if b.sequences[0] in replays)
     assert not {s for b in first_chunks[:last_index] for s in b.sequences} & set(prompts)
+
+
+def test_short_prompt_does_not_overtake_the_last_chunks_of_a_replay():
+    pipeline = SlowPromptRoute(rate=200)
+    (replay,) = submit_replays(pipeline, [1000])
+    pipeline.run_until(lambda: replay.issued_length == 999)
+    prompt = pipeline.submit_request("short", prompt_length=200)
+    pipeline.run_step()
+    assert replay.committed_length < 999
+    while replay.committed_length < 999:
+        assert not pipeline.get_positions(prompt, Route.PROMPT)
+        pipeline.run_step()
+    pipeline.run_until(lambda: prompt.output_token_ids)

@@ -73,6 +73,10 @@ class InFlightTable:
             return 0.0
         return self._short_s - self.batches[microbatch_id].earlier_short_s
 
+    def has_replay_chunks(self) -> bool:
+        batches = (b for b in self.batches.values() if b.route is Route.PROMPT)
+        return any(batch.sequences[0].is_replay for batch in batches)
+
     def get_oldest_awaited_id(self, lane: Lane) -> int | None:
         batches = (b for b in self.batches.values() if b.route + b.is_short == lane)
         return min((b.microbatch_id for b in batches if b.sampled_token_ids is None), default=None)

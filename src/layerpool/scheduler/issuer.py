@@ -175,6 +175,7 @@ class MicrobatchIssuer:
             return None
         batch = IssuedMicrobatch(in_flight.next_microbatch_id, Route.PROMPT, now_s, self.budget)
         batch.is_short = is_short
+        batch.overtakes_replay = is_short and in_flight.has_replay_chunks()
         self._builder.fill_prompt_microbatch(batch, policy.timing)
         if not batch.rows:
             return None

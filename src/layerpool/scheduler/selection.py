@@ -50,6 +50,8 @@ class PrefillSelector:
         if batch.route is Route.DECODE:
             return self._select_on_decode_route(sequences, batch.budget.overflow_rate)
         candidates = [s for s in sequences if self._accepts_on_prompt_route(s)]
+        if batch.overtakes_replay:
+            candidates = [s for s in candidates if s.priority.service_class < ServiceClass.REPLAY]
         selection = self._select_in_lane(batch.is_short, candidates)
         if selection and not self._prompt_cache.has_capacity_for(selection.sequence):
             # No other sequence starts meanwhile, so that short ones cannot starve a long one.
@@ -105,6 +107,8 @@ class PrefillSelector:
         ranks: dict[Sequence, tuple[ServiceClass, bool, bool, int]] = {}
         token_count, is_next = 0, True  # on the prompt route
         for index, sequence in enumerate(backlog):
+            if sequence.priority.service_class is not backlog[0].priority.service_class:
+                break
             token_count += sequence.unissued_count
             if sequence.needs_handover:
                 continue
