@@ -255,3 +255,12 @@ The last row costs nothing in an open loop, but the scheduler cannot tell that f
 
 A real run of busy-hour.toml on 18 cores says nothing about these targets. Its 24 workers needed about 20 cores, so the gap was 0.65 s before any event, and the queue never drained
 (first token 9 s and 118 s). Its 64,266 compared tokens equalled the reference.
+
+## The tail at real size remains
+
+A third run at real size had the larger window, the measured hops and the steeper cost. Its first token took 6.8 s and 68 s, where the queue model had predicted 4.9 s and 52 s.
+Prompts of over 800 tokens waited 34 s at least, whatever their length, so that time is queueing. A chunk was computed for only 17 to 25% of its time on workers.
+One machine lost 1.7 cores to steal time throughout, so the run does not isolate these changes.
+
+Two suspects were not tested. The backlog omits the chunks in flight, which the larger window has doubled. Its drain time also uses the predicted rate, although for minutes
+no desktop was more than 87% busy beside a queue of 9 to 18 requests.
