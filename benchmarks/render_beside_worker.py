@@ -4,7 +4,7 @@ Example: python benchmarks/render_beside_worker.py --desktop-cores 0 --other-cor
 
 The render is a busy process on each core of the first worker, in a session of its own. Its speed
 is its share of the time on those cores, without steal time. The baseline is the same before the
-pool starts.
+pool starts. A star marks the speed of a worker that yields.
 """
 
 import argparse
@@ -85,12 +85,14 @@ def print_intervals(pool, load, duration_s, interval_s, measure_speed=None):
         speed = f"{measure_speed():6.1%}" if measure_speed else "     -"
         now_s = time.monotonic()
         rate, last_s = (load.token_count - token_count) / (now_s - last_s), now_s
-        node = get_node(pool.get_status(), DESKTOP)
+        node = get_node(status := pool.get_status(), DESKTOP)
+        speeds = [f"{x.speed:.2f}{'*' * x.is_yielding}" for x in status.nodes if x.speed]
         print(
             f"{now_s - start_s:5.0f} s  render {speed}  worker {worker.cpu_percent():5.1f}% of a "
             f"core, {node.memory_used_bytes / 1e6:4.0f} MB, {len(node.owned_layers):2} owned, "
             f"{len(node.assigned_layers):2} held, {node.state}{', yielding' * node.is_yielding}  "
-            f"pool {rate:4.0f} tokens/s, longest gap {load.pop_max_gap_s():.2f} s",
+            f"pool {rate:4.0f} tokens/s, longest gap {load.pop_max_gap_s():.2f} s, "
+            f"speeds {' '.join(speeds)}",
             flush=True,
         )
 
@@ -115,7 +117,12 @@ def main():
         idle_share = measure_share()
     print(f"on the idle desktop, the render has {idle_share:.1%} of its cores")
     memory_bytes = round(arguments.memory_gb * 1e9)
-    workers = [WorkerSpec(f"desk-{i}", memory_bytes) for i in range(arguments.worker_count)]
+    # The other workers share their cores with this program, which is not their user's.
+    environment = {} if arguments.everywhere else {"LAYERPOOL_YIELD_CPU": "false"}
+    workers = [
+        WorkerSpec(f"desk-{index}", memory_bytes, environment=environment if index else {})
+        for index in range(arguments.worker_count)
+    ]
     with tempfile.TemporaryDirectory() as directory:
         create_synthetic_model(model_path := Path(directory, "model"), MODEL)
         spec = PoolSpec(model_path, tuple(workers), options=PoolOptions(pipeline_count=1))

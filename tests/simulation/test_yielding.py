@@ -42,7 +42,7 @@ def test_worker_sheds_all_holdings_without_exposing_a_cache_and_returns(start_po
 
 
 def test_worker_that_is_needed_for_its_speed_sheds_only_its_standbys(start_pool):
-    pool = start_pool([4000] * 4)  # two of them have room for twice the planner's cache reserve
+    pool = start_pool([40] * 4)
     clients = start_streams(pool)
     for worker in pool.workers[:2]:
         change_limits(worker, is_yielding=True)

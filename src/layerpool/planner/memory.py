@@ -157,7 +157,9 @@ class CacheReserve:
             self._reserved_count = peak_count * (1 + headroom)
         # Beyond that, one context and `predicted_count` get what two copies of the model leave.
         idle_count = max(manifest.max_context_tokens, predicted_count)
-        spare_bytes = sum(node.memory_bytes for node in view.nodes.values()) // 2
+        # The copies of yielding nodes need gaps on the others, so those plan for a third copy.
+        sizes = [node.memory_bytes for node in view.nodes.values() if not node.is_yielding]
+        spare_bytes = sum(sizes) // (2 if len(sizes) == len(view.nodes) else 3)
         spare_bytes -= manifest.weight_bytes
         token_bytes = max(manifest.cache_bytes_per_token * manifest.layer_count, 1)
         idle_count = min(idle_count, spare_bytes // token_bytes)
