@@ -108,3 +108,10 @@ A first version applied these limits to every slow port. In a pool of four whose
 
 **Still open:** a cutover away from a slow port waits for up to 2% of each moved layer, and the first one for what the desktop wrote in the second before its estimate fell. That is the pause of about 3 s. And a layer without a warm copy
 crosses the port at 2 to 4 MB/s beside its own activations, which takes minutes.
+
+## A full uplink looked like slow ports
+
+Twelve desktops that returned from their switch's outage estimated 4 to 20% of their ports for 50 s (simulated). Their only probe peers were the owners, all behind the uplink that their catch-up filled. Each worker now also gets two peers on
+its own switch, and uses only one beyond it. Behind an uplink of 100 Mb/s, three desktops without layers estimated 9 to 12% before, and over half now. `switch-outage.toml` was not run again.
+
+A probe that repeated a download of an unlimited link could also exceed its timeout on a slow port, every time, so that an idle desktop kept an estimate of 600 times its rate. The next peer now starts from a small download.

@@ -82,6 +82,18 @@ def test_estimates_are_near_the_rate_of_a_port_that_one_burst_cannot_fill():
     assert 0.75 < min(ratios) <= max(ratios) < 1.15
 
 
+def test_desktops_without_layers_measure_their_ports_and_not_their_uplink():
+    nodes = (*NODES[:2], *(Node(name, 1, 0.1, switch="annex") for name in "xyz"))
+    network = NetworkTable(1000, (Switch("annex", 100),), True)
+    scenario = replace(
+        create_scenario(NODES, SMALL_MODEL, SHORT_LOAD), nodes=nodes, network=network
+    )
+    with start_run(scenario, ONE_MACHINE, PoolOptions(), RunOptions(False, 2, 2)) as run:
+        run.advance_to(5)
+        assert not any(run.pool.workers[name].node.owned_layers for name in "xyz")
+        assert min(get_estimate_ratios(run).values()) > 0.5
+
+
 def measure_cold_start(scenario):
     """Return the time until the pool serves, and its links' and uplinks' bytes by then."""
     world = World(1, ONE_MACHINE, has_payload_bytes=False)

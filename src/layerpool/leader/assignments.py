@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from itertools import islice
 
 from layerpool.leader.members import Member
 from layerpool.leader.settlement import SettlementStep
@@ -10,6 +11,7 @@ from layerpool.leader.term import Phase, Term
 from layerpool.protocol.messages import Assignment, Fence
 from layerpool.protocol.routes import get_all_stages
 
+NEAR_PEER_COUNT = 2
 PROBE_PEER_COUNT = 8  # until a plan has owners, the members measure their links with these
 
 
@@ -31,13 +33,16 @@ class AssignmentSender:
         owners = {stage.node for plan in plans for stage in get_all_stages(plan)}
         standby_sources = term.reconciler.get_standby_sources(member)
         peers = {*(owners or sorted(connected)[:PROBE_PEER_COUNT]), *standby_sources.values()}
+        views = term.views.nodes
+        switches = {name: view.switch for name, view in views.items() if view.switch}
+        if switch := switches.get(member.name):  # other peers would measure the uplink
+            near_names = (k for k in sorted(switches) if switches[k] == switch and k != member.name)
+            peers.update(islice(near_names, NEAR_PEER_COUNT))
         addresses = {name: m.address for name, m in connected.items() if name in peers}
         degraded_nodes = frozenset(
             filter(term.placement.planner.is_degraded, (*addresses, member.name))
         )
         link_rate = term.views.get_link_rate(member)
-        views = term.views.nodes
-        switches = {name: view.switch for name, view in views.items() if view.switch}
         uplink_rate = views[member.name].uplink_bytes_per_s if member.name in views else 0.0
         remote_rate = term.views.remote_copy_rates.get(member.name, 0.0)
         slow_port_nodes = term.views.list_slow_port_nodes()

@@ -45,6 +45,7 @@ from layerpool.worker.weights.loader import WeightLoader
 MAINTENANCE_INTERVAL_S = 0.5
 TRIM_INTERVAL_S = 0.005
 BUSY_DURATION_S = 60.0
+FAR_PEER_COUNT = 1  # for link probes, in case those on the same switch have slow ports
 YIELDING_PROBE_INTERVAL_S = 30.0
 
 
@@ -351,12 +352,19 @@ class WorkerRuntime:
         return not self.node.cache.running_sequence_count or self._populator.is_throttled
 
     def _get_peers(self) -> list[Address]:
-        """Return the peers for link probes. A throttled or slow one would lower the result."""
+        """Return the peers for link probes. A throttled or slow one would lower the result.
+
+        So would a full uplink, so few of them are behind one.
+        """
         if (assignment := self.node.assignment) is None:
             return []
         peers = {name: a for name, a in assignment.addresses.items() if name != self.node.name}
         slow_nodes = assignment.degraded_nodes | assignment.slow_port_nodes
-        return [a for name, a in peers.items() if name not in slow_nodes] or [*peers.values()]
+        names = [name for name in peers if name not in slow_nodes] or list(peers)
+        switch = assignment.switches.get(self.node.name)
+        if switch and (near_names := [k for k in names if assignment.switches.get(k) == switch]):
+            names = near_names + [name for name in names if name not in near_names][:FAR_PEER_COUNT]
+        return [peers[name] for name in names]
 
     def _get_link(self, node: str, route: Route) -> ActivationLink:
         if (node, route) not in self._links:
