@@ -187,3 +187,24 @@ def test_rows_wait_for_a_draft_model_that_is_right():
 @pytest.mark.parametrize(("token_offset", "duration_s"), [(1, 0.01), (0, 1.0)])
 def test_rows_stop_waiting_for_a_draft_model_that_is_wrong_or_slow(token_offset, duration_s):
     assert run_with_draft_model(token_offset, duration_s)[1] < 60
+
+
+def test_draft_model_computes_a_returning_stream_again_without_a_wait():
+    pipeline = DraftingPipeline(period=10**6)
+    scheduler = pipeline.scheduler
+    drafter = ModelDrafter(scheduler.speculator, scheduler.admitted, has_model=True)
+    sequence = pipeline.submit_request("a", prompt_length=100, max_tokens=300)
+    pipeline.run_until(lambda: len(sequence.output_token_ids) > 2)
+
+    def run_job():
+        job = drafter.create_job(pipeline.now_s)
+        assert not drafter.is_awaited(pipeline.now_s)
+        proposals = [Proposal(0, [], []) for _ in job.requests]
+        drafter.record_result(pipeline.now_s, DraftResult(proposals))
+        return job.live_ids, [request.max_count for request in job.requests]
+
+    assert run_job() == ([sequence.sequence_id], [0])
+    scheduler.detach_request(pipeline.now_s, "a")
+    assert run_job() == ([], [])
+    scheduler.attach_request(pipeline.now_s, sequence.request, [])
+    assert run_job() == ([sequence.sequence_id], [0])

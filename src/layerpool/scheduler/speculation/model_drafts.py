@@ -57,6 +57,9 @@ class ModelDrafter:
             return None
         streams = self._list_streams()
         live_ids = [stream.sequence.sequence_id for stream in streams]
+        freed_ids = set(self._live_ids).difference(live_ids)
+        for sequence_id in freed_ids & self._speculator.streams.keys():
+            self._speculator.streams[sequence_id].model_length = 0
         due_streams = [stream for stream in streams if self._is_draft_due(stream)]
         requests = list(map(self._create_draft_request, due_streams))
         if any(stream.draft.gain < self._mean_gain for stream in due_streams):
@@ -64,7 +67,7 @@ class ModelDrafter:
             self._deadline_s = now_s + min(max(timeout_s, MIN_TIMEOUT_S), MAX_TIMEOUT_S)
         lagging_streams = (s for s in streams if _count_lag(s) > MAX_LAG_TOKEN_COUNT)
         requests = requests or list(map(_create_catch_up_request, islice(lagging_streams, 1)))
-        if requests or not set(live_ids).issuperset(self._live_ids):
+        if requests or freed_ids:
             self._job, self._live_ids = DraftJob(requests, live_ids), live_ids
             self._submitted_s = now_s
         return self._job
