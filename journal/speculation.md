@@ -1,0 +1,86 @@
+# Exact speculative decoding
+
+## Problem
+
+One stream reads all weights for each token. On one virtual Zen 5 core, at position 200, with sampling (ms for a pass of the whole model):
+
+| Tokens in the row | 1 | 2 | 3 | 5 | 7 | 9 | 16 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| SmolLM2-1.7B, BF16 | 196 | 199 | 209 | 244 | 282 | 334 | 553 |
+| int8 | 140 | 154 | 157 | 174 | 184 | 215 | 294 |
+| int4 | 68 | 69 | 75 | 86 | 100 | 134 | 203 |
+| SmolLM2-135M, int4 | 8.5 | 9.7 | 11 | 13 | 16 | 17 | 27 |
+
+The 135M model guesses the int8 1.7B model's next token in 72%, 83% and 90% of the greedy cases (chat, rewriting, JSON), and in 62%, 73% and 89% at
+temperature 0.7. Its int4 and int8 imports are within 1.1 points of each other. With a fixed draft of four, a BF16 cycle costs 1.25 + 4 × 0.043 of one
+token's, and yields 2.4 tokens at 62% and 4.0 at 89%. So the bound is 1.7 to 2.8 for BF16, and 1.4 to 2.3 for int4, whose cycle costs 1.77.
+
+## Where rejected entries go
+
+| Option | Verdict |
+| --- | --- |
+| Write and replicate draft entries as usual, and truncate after a rejection | Every rejection would be a small fence. The caches are append-only, a present prefix is never replaced, and pushes and pulls of a rejected entry can arrive after the truncation. |
+| Count no draft entry, and compute accepted tokens again in the next row | Needs no protocol, but a row of 5 becomes one of 8: 306 ms instead of 244. It is the path after a new plan. |
+| A verdict message to every owner after each commit | One more frame for each owner and cycle. A former owner could also answer a settlement's catch-up before its verdict arrives. |
+| A worker that lacks the accepted entries drops the row, and the leader issues it again | A second way for a microbatch to end, in the worker, the scheduler and the stall detector. |
+| **Count no draft entry until the next row names it** | Chosen. `committed_length` never includes a draft, so fences, settlements, copies, the sequence log and prefixes did not change. |
+
+The one gap is a cutover while that next row is in flight: the new owner lacks the entries, and the former one may never see the row. Each `Assignment`
+therefore lists the accepted drafts in flight. Without it the row only stalls, until a fence.
+
+Sampling options with state get one set of parameters for each draft token, from a copy of the sampler. A grammar cuts the draft at its first excluded token.
+
+## Which token to guess
+
+The guess was that a draft model which shares the request's random number is accepted much more often. The sampler inverts the cumulative distribution
+in the order of token ids, so one early difference shifts all later intervals:
+
+| Accepted first tokens | Temperature 0.7 (1,353 tokens) | 1.0 (693) |
+| --- | --- | --- |
+| The draft model's own sample, with the same random number | 75.1% | 64.1% |
+| Its most probable token | 75.9% | 64.1% |
+| The interval most likely to have the number, with an error of scale 0.05; **0.1**; 0.3 | 76.1; **76.3**; 76.2% | 67.1; **67.0**; 66.1% |
+
+A Gumbel sampler would couple the models better, but would change every stored request's tokens. As a predictor of acceptance, the token's probability at
+temperature 1 had a Brier score of 0.101, that at the request's temperature 0.107, and the number's distance from the interval's ends 0.148.
+
+## What a draft token costs
+
+1. **The planner's linear cost** said 10.6 ms for an int4 token that took about 6, so drafts were short. On AVX2 beside other load it once said 64 ms of a 91 ms cycle, where about 27 was true; that pool never drafted.
+2. **A least-squares correction of that prediction** gave 0.13 to 0.18 of a cycle where 0.3 was true: the prediction itself moves after each prompt.
+3. **The ratio of consecutive round trips** gave 0.27 on the same trace, and is used. One stream's first estimate is at most 0.3, so that a wrong prediction gets refuted.
+   It first took any microbatch that was alone at its return; with three streams, queueing then made drafts look free. Now the microbatch must have every sequence.
+
+## The lookup
+
+It scores its proposals against the output whether or not a row verifies them, so learning costs nothing. Replayed on 45 recorded answers in three orders,
+with a draft token at 0.25 of a cycle:
+
+| | Mean gain | Worst answer |
+| --- | --- | --- |
+| Levels by match length | 1.103 | 0.935 |
+| With acceptance adapted to each stream (not kept) | 1.101 | 0.958 |
+| With levels for earlier matches that agree or disagree, by counting all of them | 1.118 | 0.947 |
+| The same with a margin of 0.09 | 1.112 | 0.972 |
+| **The same, but only the previous match is compared** | 1.111 | 0.966 |
+
+At 0.05 of a cycle, the last row has 1.297 and 0.989.
+
+## The draft model's place
+
+It runs in a process of the leader's coordinator: that has the tokens and the model files, and a worker's memory stays as planned. A thread would wait for
+the interpreter's lock at each of 30 layers. The whole pipeline waits for a draft, for at most 0.3 s. If only the one sequence waited, two streams of one
+microbatch would fall out of step, and each would then wait for the other's cycle.
+
+## Measuring
+
+RESULTS
+
+Running the three pools at the same time on separate cores was meant to give them equal noise. Two pools without a single draft then differed by
+0.66 to 1.89, because the cores' own speeds differ, so the benchmark alternates.
+
+## What stands in the way
+
+- A draft token costs 0.06 (BF16) to 0.25 (int4 on AVX2) of a cycle, so slow arithmetic bounds the gain before acceptance does.
+- A step of the draft model takes 8.5 ms on one core, and the pipeline is idle meanwhile: a fifth of an int4 cycle. It could continue during the verification, which helps when the whole draft and the next token are right.
+- Two of three stages are still idle. Several drafts of one stream in flight would use them, but a row would then read entries that do not count yet.
