@@ -26,7 +26,8 @@ token's, and yields 2.4 tokens at 62% and 4.0 at 89%. So the bound is 1.7 to 2.8
 | **Count no draft entry until the next row names it** | Chosen. `committed_length` never includes a draft, so fences, settlements, copies, the sequence log and prefixes did not change. |
 
 The one gap is a cutover while that next row is in flight: the new owner lacks the entries, and the former one may never see the row. Each `Assignment`
-therefore lists the accepted drafts in flight. Without it the row only stalls, until a fence.
+therefore lists the accepted drafts in flight. Without it the row only stalls, until a fence. In 22 simulated pools with drains and random moves, omitting that
+list caused such a revocation in 2, reusing entries across a plan in 4, and the real code in none.
 
 Sampling options with state get one set of parameters for each draft token, from a copy of the sampler. A grammar cuts the draft at its first excluded token.
 
@@ -74,7 +75,20 @@ microbatch would fall out of step, and each would then wait for the other's cycl
 
 ## Measuring
 
-RESULTS
+docs/speculation.md has the final runs, on prompts that no tuning had used. In the BF16 run the coordinators shared the workers' cores. Other jobs filled the
+machine (a load average of 40 to 100 on 32 cores), so the aim of at least 0.97 for the lookup is not shown by those times: single ratios go down to 0.77. That
+run saved 13 of 95 passes for 64 draft tokens, which the first table prices at about 4 passes. A finer comparison takes the passes without a draft inside
+each stream as its baseline. For int4 on AVX2, the most costly case, it gave 0.99, 0.99, 1.00, 1.02, 1.02, 1.13, 1.22 and 1.34; the ninth stream had almost no such pass.
+
+On the tuning prompts, before the lookup had its margin, at temperature 0.7 (geometric means, and the range):
+
+| | Lookup | Draft model |
+| --- | --- | --- |
+| int4, with the planner's cost; with its least-squares correction | 1.22 (0.99 to 1.73); 1.19 (0.88 to 1.45) | 1.49 (0.99 to 2.17); 1.51 (0.97 to 2.43) |
+| int4 on AVX2, with consecutive round trips | 1.10 (0.87 to 1.59) | 1.32 (1.05 to 1.75) |
+| int4, three streams | 1.19 (0.92 to 1.58) | 1.67 (1.20 to 2.24) |
+
+The noise hides each single change's gain in these.
 
 Running the three pools at the same time on separate cores was meant to give them equal noise. Two pools without a single draft then differed by
 0.66 to 1.89, because the cores' own speeds differ, so the benchmark alternates.
