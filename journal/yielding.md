@@ -80,7 +80,16 @@ The runs span the revisions above, and the other workers shared their cores with
 | Every desktop renders | **50 to 53%** | Kept 7 layers; the pool went from 300 to about 155 tokens/s |
 
 In the last three rows the worker has the render's weight, as in the testbed. Under a service it has a ninth of it.
-The standbys stayed because the planner's idle cache reserve took all memory that two copies left. It now leaves room while a node yields; that is tested only in virtual time.
+The standbys stayed because the planner's idle cache reserve took all memory that two copies left. It now leaves room while a node yields. On the final code:
+
+| The desktop | The render's speed | The worker |
+| --- | --- | --- |
+| One core, four workers | 97.0 to 98.6% from 4 s on | Not spared; kept only weights |
+| One core, three workers | 97.0 to 98.3% from 6 s on | The same |
+| One core, and two other workers that share one core | 96.9 to 98.4% from 8 s on | Not spared; kept 11 layers |
+| Two cores, twice | Invalid: other load took part of those cores during the baseline or the render | Held nothing in one; was needed in the other |
+
+A wrong guess: with half of one core, the planner measures 26 to 40% of a worker's speed, not 50%. So the exception for over 40% rarely applies on one core, and the standbys' rule does the work.
 
 `layerpool bench --throttle-method busy`, after the throttle; one run each, without steal time:
 
