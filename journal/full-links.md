@@ -115,3 +115,13 @@ Twelve desktops that returned from their switch's outage estimated 4 to 20% of t
 its own switch, and uses only one beyond it. Behind an uplink of 100 Mb/s, three desktops without layers estimated 9 to 12% before, and over half now. `switch-outage.toml` was not run again.
 
 A probe that repeated a download of an unlimited link could also exceed its timeout on a slow port, every time, so that an idle desktop kept an estimate of 600 times its rate. The next peer now starts from a small download.
+
+## The testbed could cut a link instead of slowing it
+
+In a real run of three workers, the port that dropped to 100 Mb/s passed no packet afterwards. `tc qdisc replace` changes a token bucket in place, and a queued segmentation offload packet above the new burst then never gets its tokens. One TCP flow
+between two namespaces reproduced it twice out of two at the sender's end. Each change now creates a new queue. Earlier real runs in which a slowed desktop became unreachable may have had this cause.
+
+With that fixed, one real run of those three workers on an overloaded host had a longest pause of 0.9 s, no revocation and exact tokens. A fast worker's estimate changed too, probably because its only peer was the slow one.
+
+Simulated, one run each, with adaptive copies ([copy-rate.md](copy-rate.md)) but before the shedding above: `slow-ports.toml` kept 76% after the event, with a pause of 5.4 s. `unlabelled-switches.toml` reached 99% of a ceiling that ignores links, with a
+longest pause of 2.2 s and uplinks at 16 to 45%.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ipaddress
+import itertools
 import os
 import random
 import shutil
@@ -30,6 +31,7 @@ MIN_BURST_BYTES = 6_000
 SWITCH_QUEUE_MS = 30
 SENDER_QUEUE_BYTES = 1_500_000  # a network card's 1,000 frames; TCP keeps it nearly empty
 UNLIMITED_BYTES_PER_S = 4e9
+_QDISC_HANDLES = itertools.cycle(range(1, 0x8000))
 
 
 class NamespacesUnavailableError(LayerpoolError):
@@ -63,10 +65,13 @@ def compute_burst_bytes(bytes_per_s: float) -> int:
 
 
 def _format_token_bucket(device: str, bytes_per_s: float | None) -> str:
-    """Return a `tc` command that still lacks the size of the queue. None lifts the limit."""
+    """Return a `tc` command that still lacks the size of the queue. None lifts the limit.
+
+    The new handle discards the old queue, where a packet above the new burst would stay forever.
+    """
     rate = min(bytes_per_s or UNLIMITED_BYTES_PER_S, UNLIMITED_BYTES_PER_S)
     return (
-        f"qdisc replace dev {device} root tbf"
+        f"qdisc replace dev {device} root handle {next(_QDISC_HANDLES):x}: tbf"
         f" rate {round(rate * 8)}bit burst {compute_burst_bytes(rate)}"
     )
 
