@@ -102,3 +102,34 @@ The mean gain is 3.5 ± 1.6 points. Three days lost: 1051 (-8.7; overloaded, wit
 ## After the adaptive copies and the cheaper frames
 
 Question: with copies that find their own rate, whole-frame encryption and urgent weights for a layer's only standby, do transfers end at real size, and does the crash's pause fall below 10 s?
+
+**Answer, on 9131fb13, one run: the pause fell from 30 to 10.2 s, and the share rose only from 80 to 82%.** Again other machines, and again one with steal time, although all had passed a test of 8 s:
+desk-23, of speed 0.85, lost 1.7 cores throughout, and desk-17 lost 0.5 after the render. desk-23 was the last machine but one in both runs, so a longer test with more spares is needed.
+
+| | Healthy | Render on desk-01 | Crash of desk-15 |
+| --- | --- | --- | --- |
+| Duration; the same generated tokens at the ceiling | 30 s; 26 s | 240 s; 196 s | 150 s; 108 s |
+| Share of the ceiling (`work_ratio`), longest pause | 92%, 1.0 s | 84%, 2.0 s | 77%, 10.2 s |
+| Back at 80%: with prompts counted, by generated tokens | | 14 s, 23 s | 11 s, 54 s |
+| Machines with transfers | 1 | 8 | 14 |
+| Half, 90% and all of them had finished after | 21 s | 103 s, 205 s, 205 s | 136 s; not within the phase |
+| Computing: decodes, prompts | 49%, 35% | 45%, 29% | 42%, 31% |
+| Waiting for the previous stage | 16% | 25% | 26% |
+| Sending: share of the link, mean and busiest | 27%, 48% | 27%, 48% | 35%, 58% |
+| Of that, in MB/s a worker: activations, cache, weights | 15, 17, 2 | 14, 17, 4 | 15, 21, 11 |
+| Disk busy: mean, busiest | 0%, 3% | 0%, 2% | 1%, 3% |
+| CPU time beside the layers, cores a worker | 0.21 | 0.25 | 0.33 |
+| Token gap: median, slowest 1% | 0.80 s, 0.96 s | 0.87 s, 1.34 s | 0.96 s, 1.66 s |
+| Its parts: computed, queued, in hops or paused | 70%, 10%, 21% | 57%, 11%, 32% | 56%, 12%, 32% |
+| First token: median, slowest 1% | 15 s, 70 s | 6.7 s, 68 s | 6.8 s, 57 s |
+| Computed part of a prompt chunk's time on workers | 25% | 17% | 19% |
+| Steal time in cores: median, maximum | 0.01, 2.0 | 0.02, 1.7 | 0.02, 1.6 |
+
+No request failed, and a sample of 21,766 tokens equalled the reference. One wait for standbys in the warm-up timed out.
+
+**What stands in the way.**
+
+1. **Transfers end now**, after the render within 205 s, and weights move at 11 MB/s a worker after the crash instead of 4. Throughput did not follow: the workers still wait for the previous stage a quarter of the time.
+2. **The crash's pause is a load of weights.** The plan was chosen after 0.7 s, and activated after 8 s.
+3. **Hops and pauses are a third of the token gap after each fault**, against a fifth before. The plan after the crash had over 15 decode stages, several of one layer.
+4. **Steal time moves layers.** Eight of the eleven cutovers after the crash followed desk-17's changing speed.
