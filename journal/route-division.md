@@ -264,3 +264,8 @@ One machine lost 1.7 cores to steal time throughout, so the run does not isolate
 
 Two suspects were not tested. The backlog omits the chunks in flight, which the larger window has doubled. Its drain time also uses the predicted rate, although for minutes
 no desktop was more than 87% busy beside a queue of 9 to 18 requests.
+
+## Agents on real processes
+
+One run of 2515b89a on 20 cores for 24 workers, while a test suite shared them: 42 tokens/s, a median gap of 0.23 s, and a first token after 3.0 s and 17 s. 0.4.0 had 27 tokens/s and 9 s.
+The goal is 50 tokens/s and 0.2 s, with 3 s and 30 s, so the run misses the first two; an idle machine was not available. Its 21,988 compared tokens equalled the reference.
