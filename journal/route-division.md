@@ -269,3 +269,9 @@ no desktop was more than 87% busy beside a queue of 9 to 18 requests.
 
 One run of 2515b89a on 20 cores for 24 workers, while a test suite shared them: 42 tokens/s, a median gap of 0.23 s, and a first token after 3.0 s and 17 s. 0.4.0 had 27 tokens/s and 9 s.
 The goal is 50 tokens/s and 0.2 s, with 3 s and 30 s, so the run misses the first two; an idle machine was not available. Its 21,988 compared tokens equalled the reference.
+
+## measured-costs after these changes
+
+One simulated run of 2515b89a: 107% of the ceiling, and a first token after 13.5 s and 72 s, against a goal of 14 s and 47 s. The p99 is the second longest of 38 requests.
+In the queue model with an earlier run's plans, the prompt route is saturated for most of the run at about 30 tokens/s, so a prompt of 1,500 tokens needs 50 s there by itself.
+`MAX_TRANSIT_S` holds its chunks at 16 tokens, of which the fixed cost is a quarter. A shorter tail needs a plan that gives prompts more desktops, and has 12 points of throughput to pay with.
