@@ -27,12 +27,9 @@ from layerpool.planner.starts import (
     vacate_slow_nodes,
 )
 from layerpool.planner.target import Mode, Target
-from layerpool.planner.waits import predict_transfer_s
 
 MIN_MOVING_INTERVAL_S = 8.0  # between two searches for a target, while one is pending
 MAX_SEARCH_INTERVAL_S = 30.0  # reached long after the last change
-MIN_RECOVERY_GAIN_S = 2.0  # a prediction does not see how far disk reads have got
-RECOVERY_MARGIN = 3.0  # above any gain in throughput, and below the price of a lost cache
 URGENT_STEP_FACTOR = 10  # on the steps of a tick, while streams wait for the search
 # On the steps of a search, as compared with one for a target.
 FIRST_PLAN_STEP_FACTOR = 4.0
@@ -164,8 +161,7 @@ class Replanner:
         """An incumbent stays unless it is clearly worse, so that its transfers are not wasted."""
         target, scorer = self._target, create_target_scorer(self._target)
         running, incumbent = target.snapshot.view.routes, target.routes
-        is_recovery = target.mode is Mode.RECOVERING and running.decode
-        min_gain = self._get_recovery_margin(found) if is_recovery else target.min_gain
+        min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else target.min_gain
         running_score, incumbent_score = map(scorer.score_routes, (running, incumbent))
         kept = (incumbent_score + min_gain, incumbent)
         if incumbent == running or incumbent_score < running_score:
@@ -174,17 +170,7 @@ class Replanner:
         target.routes = routes if score > -math.inf else Routes()
         if target.routes not in (incumbent, running):
             logger.info("preparing the plan %s", target.routes.describe())
-            target.revised_at_s = target.now_s if incumbent.decode or running.decode else -math.inf
-
-    def _get_recovery_margin(self, found: Routes) -> float:
-        """While all streams wait for a target's transfers, only a sooner end justifies others."""
-        target, snapshot = self._target, self._target.snapshot
-        is_started = target.routes.decode and target.revised_at_s >= target.mode_start_s
-        if not (is_started and found.decode) or snapshot.lost_end_layer:
-            return 0.0
-        found_s = predict_transfer_s(snapshot, snapshot.model.encode_routes(found))
-        is_sooner = found_s + MIN_RECOVERY_GAIN_S < predict_transfer_s(snapshot, target.plan)
-        return 0.0 if is_sooner else RECOVERY_MARGIN
+            target.revised_at_s = target.now_s if incumbent.decode else -math.inf
 
     def _search_routes(
         self, scorer: PlanScorer, starts: list[IntArray], step_factor: float

@@ -35,7 +35,6 @@ class Target:
         self.may_evict = False  # it takes memory from second copies
         self.is_exchanging = False  # the pipeline has stopped to resolve a deadlock
         self.now_s = 0.0
-        self.mode_start_s = 0.0
         self.changed_at_s = 0.0  # when the mode or the pool last changed
         self.abandoned_at_s = -math.inf  # when a target last made no progress
         self.revised_at_s = -math.inf  # when one target last replaced another
@@ -119,8 +118,6 @@ class Target:
             if node.is_leaving
         }
         previous_mode, self.mode = self.mode, _get_mode(snapshot)
-        if self.mode is not previous_mode:
-            self.mode_start_s = now_s
         if has_changed := has_event or self.mode is not previous_mode:
             self.changed_at_s = self._progress_at_s = self._transferred_at_s = now_s
             self.is_outdated = True
