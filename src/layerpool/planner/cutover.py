@@ -111,7 +111,6 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
     claims += claim_replicas(
         snapshot,
         claim,
-        _claim_ramp_up(target),
         target.standbys,
         may_keep_copies,
         is_moving,
@@ -121,13 +120,6 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         is_repair_urgent=not target.is_critical(),
     )
     return fit_claims(snapshot, claims)
-
-
-def _claim_ramp_up(target: Target) -> Claim:
-    snapshot, ramp_up = target.snapshot, target.ramp_up
-    is_decode, is_prompt = ramp_up.get_owner_masks(snapshot)
-    ranks = rank_moves(snapshot, snapshot.model.encode_routes(ramp_up.routes))
-    return Claim(is_decode | is_prompt, is_decode, ranks=ranks)
 
 
 def _claim_recovery(target: Target, running: Claim) -> tuple[Claim, list[Claim]]:

@@ -74,7 +74,6 @@ def rank_moves(snapshot: Snapshot, target: IntArray) -> FloatArray:
 def claim_replicas(
     snapshot: Snapshot,
     target: Claim,
-    ramp_up: Claim,
     standbys: Standbys,
     may_keep_copies: BoolArray,
     is_moving: bool,
@@ -114,7 +113,7 @@ def claim_replicas(
     second, is_standby_node = masks[0], find_standby_nodes(snapshot)[:, None]
     if snapshot.standby_mode != "warm":
         yield from (target, *surviving)
-        yield from (Claim(second, empty_mask), ramp_up)
+        yield Claim(second, empty_mask)
     else:
         preference = 0.5 * target.has_cache + 0.25 * second + 0.1 * sum(masks, empty_mask)
         preference += 0.15 * (snapshot.is_loaded | snapshot.is_stored)
@@ -142,7 +141,6 @@ def claim_replicas(
         yield Claim(empty_mask, target.has_cache & is_other_domain & ~is_protected, is_urgent=True)
         is_protected |= (target.has_cache & is_other_domain).any(axis=0)
         yield Claim(empty_mask, second & ~is_protected, is_repair_urgent, ranks=copy_ranks)
-        yield ramp_up
         # A copy that can take over stays until its replacement has the weights too.
         is_ready = snapshot.is_cached & (snapshot.is_loaded | snapshot.is_stored) & is_standby_node
         is_ready &= ~snapshot.get_owner_masks(snapshot.plan)[0]

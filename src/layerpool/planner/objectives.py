@@ -2,15 +2,12 @@
 
 from __future__ import annotations
 
-from dataclasses import replace
-
 import numpy as np
 
-from layerpool.planner.cost_model import BoolArray, FloatArray
+from layerpool.planner.cost_model import FloatArray
 from layerpool.planner.holdings import claim_plan
 from layerpool.planner.score import VIOLATION_PRICE, PlanScorer, Reservation
 from layerpool.planner.shifts import is_shift
-from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.target import Mode, Target
 
 OVERDUE_PRICE = 100.0  # of a layer on a node past its drain timeout; above any loss of throughput
@@ -20,7 +17,6 @@ RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse t
 EXCHANGE_OVERDUE_PRICE = VIOLATION_PRICE / 2  # instead if the pipeline has stopped for the drain
 SURVIVING_COPY_PRICE = 0.3  # of a cache without which the lost owners' return ends no replay
 MIN_LEAVING_HORIZON_RATIO = 0.15  # of `transition_horizon_s`, at the timeout of a leaving node
-RAMP_UP_TRANSFER_RATIO = 0.1  # of the time of an idle node's transfers
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 
@@ -45,14 +41,9 @@ def create_step_scorer(target: Target) -> PlanScorer:
     return PlanScorer(snapshot, 0.0, reservations, _get_leaving_prices(target, prices))
 
 
-def create_ramp_up_scorer(target: Target, is_idle: BoolArray) -> PlanScorer:
-    ratios = np.where(is_idle, RAMP_UP_TRANSFER_RATIO, 1.0)[:, None]
-    return create_target_scorer(target, replace(target.snapshot, transfer_ratios=ratios))
-
-
-def create_target_scorer(target: Target, snapshot: Snapshot | None = None) -> PlanScorer:
+def create_target_scorer(target: Target) -> PlanScorer:
     """The more a delay costs, the shorter the horizon, and the nearer the best plan."""
-    snapshot = snapshot or target.snapshot
+    snapshot = target.snapshot
     view, parameters = snapshot.view, snapshot.model.parameters
     is_decode, is_prompt = snapshot.get_owner_masks(snapshot.plan)
     has_copy = is_decode | snapshot.select_second_copies()

@@ -9,19 +9,13 @@ from __future__ import annotations
 import logging
 import math
 from collections.abc import Callable, Generator
-from itertools import compress
 
 import numpy as np
 
 from layerpool.planner.cost_model import IntArray
 from layerpool.planner.interface import Routes
-from layerpool.planner.objectives import (
-    create_ramp_up_scorer,
-    create_step_scorer,
-    create_target_scorer,
-)
+from layerpool.planner.objectives import create_step_scorer, create_target_scorer
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.ramp_up import RampUp, find_idle_nodes
 from layerpool.planner.replicas import place_replicas
 from layerpool.planner.score import PlanScorer
 from layerpool.planner.search import Candidate, search_plan
@@ -126,10 +120,7 @@ class Replanner:
             yield from self._search_target()  # a first plan is revised only after an event
         target.is_outdated = False
         if target.routes.decode:
-            yield from self._search_ramp_up()
-        if target.routes.decode:
-            is_reserved = target.ramp_up.get_owner_masks(target.snapshot)
-            placement = place_replicas(target.snapshot, target.routes, target.standbys, is_reserved)
+            placement = place_replicas(target.snapshot, target.routes, target.standbys)
             target.standbys = yield from placement
         self._searched_at_s = target.now_s
 
@@ -151,8 +142,6 @@ class Replanner:
         ]
         if snapshot.prediction and snapshot.view.prompt_stages:
             starts += spread_prompt_layers(snapshot, starts[-1])
-        if snapshot.prediction and target.ramp_up.routes.decode:
-            starts.append(repair_plan(scorer, snapshot.model.encode_routes(target.ramp_up.routes)))
         step_factor = 1.0 if snapshot.view.stages else FIRST_PLAN_STEP_FACTOR
         balanced_plans = create_balanced_plans(snapshot)
         if target.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
@@ -163,30 +152,6 @@ class Replanner:
         found = yield from self._search_routes(scorer, starts + balanced_plans, step_factor)
         self._update_target(found.routes)
         yield
-
-    def _search_ramp_up(self) -> Generator[None, None, None]:
-        """The last result stays until its transfers have ended, or a further node is idle."""
-        target, snapshot = self._target, self._target.snapshot
-        if target.mode in (Mode.FIXED, Mode.RECOVERING):
-            return
-        is_pending = target.ramp_up.find_pending_nodes(snapshot)
-        is_idle = find_idle_nodes(snapshot) | is_pending
-        names = frozenset(compress(snapshot.model.nodes, is_idle))
-        if is_pending.any() and names <= target.ramp_up.names:
-            return
-        routes = Routes()
-        if names:
-            scorer, kept = create_ramp_up_scorer(target, is_idle), target.routes
-            plans = [
-                snapshot.model.encode_routes(r) for r in (kept, target.ramp_up.routes) if r.decode
-            ]
-            starts = [repair_plan(scorer, plan) for plan in plans]
-            starts += spread_prompt_layers(snapshot, starts[0]) if kept.prompt else []
-            starts += create_balanced_plans(scorer.snapshot)
-            found = yield from self._search_routes(scorer, starts, 1.0)
-            if found.score > scorer.score_routes(snapshot.view.routes) + self._parameters.min_gain:
-                routes = found.routes
-        target.ramp_up = RampUp(routes, names)
 
     def _draw_plans(self, plans: list[IntArray]) -> list[IntArray]:
         """Return half of `plans`, since the best start does not always lead to the best plan."""

@@ -66,15 +66,12 @@ def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArr
 
 
 def place_replicas(
-    snapshot: Snapshot, target: Routes, previous: Standbys, is_ramping: BoolArray
+    snapshot: Snapshot, target: Routes, previous: Standbys
 ) -> Generator[None, None, Standbys]:
-    """Give every layer a second copy where memory has room, before any layer gets a third.
-
-    `is_ramping` has, by `[route, node, layer]`, the layers that idle nodes fetch in any case.
-    """
+    """Give every layer a second copy where memory has room, before any layer gets a third."""
     if snapshot.standby_mode == "off":
         return []
-    placer = _Placer(snapshot, target, previous, is_ramping)
+    placer = _Placer(snapshot, target, previous)
     copy_count = snapshot.model.parameters.max_copy_count if snapshot.standby_mode == "warm" else 2
     standbys: Standbys = [{} for _ in range(copy_count - 1)]
     for rank, nodes in enumerate(standbys):
@@ -100,9 +97,7 @@ class _Room(NamedTuple):
 class _Placer:
     """Each copy goes to the node for which taking over the layer costs least."""
 
-    def __init__(
-        self, snapshot: Snapshot, target: Routes, previous: Standbys, is_ramping: BoolArray
-    ) -> None:
+    def __init__(self, snapshot: Snapshot, target: Routes, previous: Standbys) -> None:
         self._snapshot, model = snapshot, snapshot.model
         plan, prediction = model.encode_routes(target), model.predict_routes(target)
         self._owners, self._prompt_owners = plan
@@ -143,12 +138,11 @@ class _Placer:
         spare_bytes = self._free_bytes @ snapshot.is_usable - snapshot.cache_bytes * len(plan[0])
         self._unloaded_ratio = np.clip(1 - spare_bytes / snapshot.weight_bytes.sum(), 0.3, 1)
 
-        copy_s = missing_bytes * ~is_ramping[0] / snapshot.copy_rates[1, :, None]
+        copy_s = missing_bytes / snapshot.copy_rates[1, :, None]
         self._copy_s = copy_s * bool(snapshot.view.demand.running_count)
         # Each node's earlier transfers: first those for its own layers.
-        will_decode, will_prompt = is_decode | is_ramping[0], is_prompt | is_ramping[1]
-        owned_bytes = np.where(
-            will_decode, missing_bytes, snapshot.missing_weight_bytes * will_prompt
+        owned_bytes = missing_bytes * is_decode + snapshot.missing_weight_bytes * (
+            is_prompt > is_decode
         )
         self._queue_s = owned_bytes.sum(axis=1) / snapshot.copy_rates[1]
         self._copy_costs = copy_s * model.parameters.standby_copy_cost_per_s

@@ -47,7 +47,6 @@ class Snapshot:
     token_count: int  # cache entries per layer to leave room for
     cut_links: frozenset[Link] = frozenset()
     capacity_floor: int = 0  # entries per layer that recurring peaks of the cache need
-    transfer_ratios: FloatArray | float = 1.0  # by `[node, 1]`: the share of missing bytes to count
 
     @cached_property
     def nodes(self) -> list[NodeView]:
@@ -365,12 +364,12 @@ class Snapshot:
         sizes: FloatArray = self.weight_bytes * ~(self.is_loaded | self.is_stored)
         for row, node in zip(sizes, self.nodes, strict=True):
             row[list(node.received_weight_bytes)] -= list(node.received_weight_bytes.values())
-        return np.maximum(sizes, 0.0) * self.transfer_ratios
+        return np.maximum(sizes, 0.0)
 
     @cached_property
     def missing_cache_bytes(self) -> FloatArray:
         sizes = self.backlogs * ~self.is_cached * self.model.manifest.cache_bytes_per_token
-        return sizes * self.transfer_ratios
+        return sizes
 
     @cached_property
     def read_s(self) -> FloatArray:

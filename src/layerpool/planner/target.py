@@ -10,7 +10,6 @@ import numpy as np
 from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.interface import Holdings, Routes
 from layerpool.planner.parameters import PlannerParameters
-from layerpool.planner.ramp_up import RampUp
 from layerpool.planner.replicas import Standbys, create_standby_masks
 from layerpool.planner.snapshot import Snapshot
 
@@ -25,12 +24,11 @@ class Mode(Enum):
 
 
 class Target:
-    """Searches set `routes`, `ramp_up` and `standbys`. `record_snapshot` derives the rest."""
+    """Searches set `routes` and `standbys`. `record_snapshot` derives everything else."""
 
     def __init__(self, parameters: PlannerParameters) -> None:
         self.routes = Routes()  # the running plan if none is better; empty until one is found
         self.standbys: Standbys = []
-        self.ramp_up = RampUp()
         self.mode = Mode.RECOVERING
         self.is_outdated = False  # `routes` is older than the last event
         self.min_gain = 0.0  # by which another target must be better
