@@ -106,7 +106,8 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
     may_keep_copies = target.get_leaving_ratios() <= max_ratio
     may_keep_copies &= [not node.is_paused for node in snapshot.nodes]
     is_evicting = claim.has_weights
-    if target.mode is Mode.BALANCING:  # a healthy decode owner can compute the prompts instead
+    if target.mode is Mode.BALANCING and not target.lacks_standby_memory:
+        # A healthy decode owner can compute the prompts instead.
         is_evicting = claim.has_cache | (is_evicting & model.is_degraded[snapshot.plan[0]])
     claims += claim_replicas(
         snapshot,

@@ -135,6 +135,11 @@ def claim_replicas(
         started = _select_started_copies(snapshot) & second.any(axis=0)
         yield Claim(empty_mask, started, is_repair_urgent, ranks=snapshot.backlogs)
         yield from (target, surviving[1])
+        # The target may wait for the memory of these copies, so they move with its urgency.
+        is_missing = target.has_weights > snapshot.is_loaded
+        is_receiver = (is_missing | (target.has_cache > snapshot.is_cached)).any(axis=1)
+        is_displaced = (existing > second)[is_receiver].any(axis=0)
+        yield Claim(empty_mask, second & is_displaced, target.is_urgent, ranks=copy_ranks)
         is_other_domain = snapshot.is_other_domain
         is_fit = is_standby_node & ~snapshot.is_impaired[:, None]  # to take a layer over
         is_protected = (existing & is_other_domain & is_fit).any(axis=0)

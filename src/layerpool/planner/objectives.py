@@ -16,7 +16,7 @@ SHIFT_STEP_PRICE = 0.3  # the same for a shift; a step may lose that much until 
 RECOVERY_OVERDUE_PRICE = 1.0  # instead while all streams wait, which is worse than a late drain
 EXCHANGE_OVERDUE_PRICE = VIOLATION_PRICE / 2  # instead if the pipeline has stopped for the drain
 SURVIVING_COPY_PRICE = 0.3  # of a cache without which the lost owners' return ends no replay
-MIN_LEAVING_HORIZON_RATIO = 0.15  # of `transition_horizon_s`, at the timeout of a leaving node
+MAX_LEAVING_RATIO = 1.3  # of a timeout; from there on, a layer's wait costs no more
 IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 
@@ -72,10 +72,6 @@ def create_target_scorer(target: Target) -> PlanScorer:
         ]
     if snapshot.model.is_replay or target.mode is Mode.VACATING or snapshot.lost_end_layer:
         horizon_s = parameters.transition_horizon_s
-        if target.mode is Mode.VACATING:  # the nearer a timeout, the nearer the plan
-            is_vacated = (is_decode | is_prompt).any(axis=1) & ~snapshot.is_usable
-            remaining_ratio = 1 - target.get_leaving_ratios()[is_vacated].max(initial=0.0)
-            horizon_s *= max(remaining_ratio, MIN_LEAVING_HORIZON_RATIO)
     elif snapshot.has_impaired_owner:
         horizon_s = parameters.slowdown_horizon_s
     if not view.stages or not (view.demand.running_count or view.needs_recovery):
@@ -84,7 +80,12 @@ def create_target_scorer(target: Target) -> PlanScorer:
     if target.mode is Mode.VACATING:  # in a small pool, one layer can be worth more than that
         leaving_price = max(leaving_price, 1 / snapshot.is_usable.sum())
     leaving_prices = _get_leaving_prices(target, leaving_price)
-    return PlanScorer(snapshot, horizon_s, reservations, leaving_prices, target.min_gain)
+    # The horizon counts only a plan's longest wait, which may be that of another node's layer.
+    ratios = np.minimum(target.get_leaving_ratios(), MAX_LEAVING_RATIO) * ~snapshot.is_usable
+    wait_prices = parameters.leaving_wait_price_per_s * ratios**6 @ np.array([is_decode, is_prompt])
+    return PlanScorer(
+        snapshot, horizon_s, reservations, leaving_prices, target.min_gain, wait_prices
+    )
 
 
 def _get_leaving_prices(target: Target, initial_price: float | FloatArray) -> FloatArray:

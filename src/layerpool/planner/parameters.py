@@ -43,6 +43,7 @@ class PlannerParameters:
     copy_relocation_price: float = 0.01  # the same if second copies use that memory
     shift_price: float = 0.002  # of a layer that fits only once its node's other layers have moved
     leaving_price: float = 0.05  # of a layer on a leaving node
+    leaving_wait_price_per_s: float = 0.003  # of that layer's transfers, at the node's timeout
     slow_port_price: float = 0.06  # of one behind a full port, where its copies soon fall behind
     shortage_price: float = 2.0  # of the cache's share that memory has no room for
 

@@ -36,6 +36,7 @@ class PlanScorer:
 
     A `horizon_s` of 0 admits only plans that need no transfer. A delay discounts only the part
     of a plan's gain that exceeds `min_gain`, so a distant plan is still better than none.
+    `wait_prices` are those of one second of a layer's transfers, by `[route, layer]`.
     """
 
     def __init__(
@@ -45,6 +46,7 @@ class PlanScorer:
         reservations: list[Reservation],
         leaving_prices: FloatArray,
         min_gain: float = 0.0,
+        wait_prices: FloatArray | None = None,
     ) -> None:
         self.snapshot, self._horizon_s = snapshot, horizon_s
         view, model = snapshot.view, snapshot.model
@@ -111,6 +113,8 @@ class PlanScorer:
             self.prices += UNREADY_PRICE * ~is_ready
             self.prices[0] += parameters.lag_price_per_s * lags_s
         self.ready_s: FloatArray = self._link_s + self._disk_s
+        if wait_prices is not None:
+            self.prices += wait_prices[:, None] * self.ready_s
         if view.needs_recovery and view.stages and not snapshot.lost_end_layer:
             self.prices += parameters.lag_price_per_s * self.ready_s  # any transfer may be late
 

@@ -82,6 +82,15 @@ class Target:
         return self._blocked_since_s < math.inf
 
     @property
+    def lacks_standby_memory(self) -> bool:
+        """Whether several layers have one copy in any case, so an eviction adds little risk."""
+        if self.snapshot.standby_mode != "warm" or not self.standbys:
+            return False
+        is_exposed = self.snapshot.is_only_copy.any(axis=0)
+        is_exposed[list(self.standbys[0])] = False
+        return bool(is_exposed.sum() > self._parameters.max_exposure_count)
+
+    @property
     def idle_s(self) -> float:
         """The time since a transfer last advanced, or since the pool changed."""
         return self.now_s - self._transferred_at_s
@@ -187,6 +196,8 @@ class Target:
                 self.routes, self.abandoned_at_s = self.snapshot.view.routes, self.now_s
         else:
             self.may_evict = (self.may_evict and self.is_urgent()) or self.is_critical()
+            if self.lacks_standby_memory:
+                self.may_evict |= self.predict_gain() > self._parameters.urgent_copy_gain
 
     def _prevents_preemption(self) -> bool:
         snapshot = self.snapshot
