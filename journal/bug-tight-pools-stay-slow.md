@@ -116,3 +116,6 @@ simulator takes as constant. That is not the whole explanation: the earlier runs
 
 **Tests.** `test_throughput_returns_if_the_other_nodes_have_full_memory` in tests/simulation/test_slowdown_limits.py, and tests/planner/test_standby_traffic.py.
 `test_throughput_of_three_full_nodes_returns_after_a_slowdown` is the expected failure.
+
+**The three full nodes are now near the limit.** On fb1c866b, the seeds 1, 7 and 8 reach 80, 79 and 83% after the slowdown, and seed 1 does not recover in time. With the planner's changes of
+[full-pools-and-joiners.md](full-pools-and-joiners.md) they reach 76, 83 and 82%, with the same miss. Those changes on fa8d35a3 passed with all three seeds. The expected failure is therefore not strict.
