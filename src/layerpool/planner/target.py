@@ -86,7 +86,7 @@ class Target:
         """Whether several layers have one copy in any case, so an eviction adds little risk."""
         if self.snapshot.standby_mode != "warm" or not self.standbys:
             return False
-        is_exposed = self.snapshot.is_only_copy.any(axis=0)
+        is_exposed = np.asarray(self.snapshot.is_only_copy.any(axis=0))
         is_exposed[list(self.standbys[0])] = False
         return bool(is_exposed.sum() > self._parameters.max_exposure_count)
 
