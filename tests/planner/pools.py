@@ -234,7 +234,8 @@ class Pool:
 
     def _get_required_token_count(self):
         """Return the entries per layer that must fit on a node that holds more than it owns."""
-        return max(self.desired_token_count, self.manifest.min_context_tokens)
+        own_count = max(self.desired_token_count, self.manifest.min_context_tokens)
+        return max(own_count, self.planner._snapshot.move_capacity)
 
     def _cut_over(self, decision, routes):
         for stages in filter(None, routes):
