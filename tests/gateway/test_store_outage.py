@@ -6,10 +6,11 @@ import time
 import pytest
 
 from layerpool.ledger.reading import read_usage
+from layerpool.ledger.service import MAX_UNSTORED_ADMISSION_COUNT
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, Usage
 from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.events import join_text, read_event, read_events, read_json
-from tests.gateway.fakes import get_expected_text
+from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.key_client import read_error_code, sum_metric, wait_for_result
 
 STORE_TIMEOUT_S = 1.0
@@ -154,6 +155,29 @@ async def test_requests_share_one_store_timeout(gateway, create_client, kind, ke
     start_s = time.monotonic()
     await asyncio.gather(*map(send_request, range(100)))
     assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
+
+
+async def test_retries_during_a_slow_commit_do_not_grow_the_write_log(gateway, create_client):
+    client = await create_client()
+    await read_json(client.post_completion(gateway, max_tokens=1))
+    service, store = gateway.ledger_host.service, gateway.store
+    store.commits_allowed.clear()
+    read_count = store.read_count
+
+    def count_admissions():
+        return sum(len(session.admissions) for session in service._sessions.values())
+
+    for _ in range(4):
+        posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(100))
+        tasks = [asyncio.create_task(post) for post in posts]
+        await wait_until(lambda: count_admissions() == 100)
+        for task in tasks:
+            task.cancel()
+        await wait_until(lambda: count_admissions() == 0)
+    assert len(service.ledger.requests) <= 1 + MAX_UNSTORED_ADMISSION_COUNT
+    assert store.read_count - read_count < 100
+    store.commits_allowed.set()
+    await read_json(client.post_completion(gateway, max_tokens=1))
 
 
 async def test_only_refusals_count_as_rejections(gateway, session, create_client):

@@ -5,10 +5,11 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
+from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -49,6 +50,8 @@ MAX_TICK_S = 1.0  # a longer interval was a freeze, in which no gateway could re
 FLUSH_TIMEOUT_S = 0.3
 MAX_SYNCHRONIZED_SAVE_COUNT = 500  # with more unsaved requests, usage lags by their next save
 MAX_CONCURRENT_UPLOAD_COUNT = 4  # their parts fill one commit
+MAX_UNSTORED_ADMISSION_COUNT = 64
+"""They fill two commits. Others wait without a write, so clients' retries cannot grow the log."""
 
 _NOT_FOUND = Failure("request_not_found", "")
 
@@ -69,13 +72,18 @@ class PoolView(Protocol):
     def is_serving(self) -> bool: ...
 
 
+class _Admission(NamedTuple):
+    task: asyncio.Task[None]
+    is_retry: bool
+
+
 @dataclass(eq=False)
 class GatewaySession:
     gateway_id: str
     send: Callable[[Message], None]
     held_messages: list[Message] = field(default_factory=list)  # while the lease is not valid
     calls: set[asyncio.Task[None]] = field(default_factory=set)
-    admissions: dict[str, asyncio.Task[None]] = field(default_factory=dict)  # by first request id
+    admissions: dict[str, _Admission] = field(default_factory=dict)  # by first request id
     flushes: dict[int, asyncio.Future[None]] = field(default_factory=dict)  # by flush id
     has_missed_flush: bool = False
 
@@ -142,6 +150,7 @@ class LedgerService:
         self._status_flush = SharedCall(partial(self._flush_gateways, includes_tokens=False))
         self._token_flush = SharedCall(partial(self._flush_gateways, includes_tokens=True))
         self._upload_semaphore = asyncio.Semaphore(MAX_CONCURRENT_UPLOAD_COUNT)
+        self._admission_positions: deque[int] = deque(maxlen=MAX_UNSTORED_ADMISSION_COUNT)
         self._is_output_scheduled = False
         self.stopped = asyncio.Event()
 
@@ -233,9 +242,13 @@ class LedgerService:
         if isinstance(message, Reports):
             self.ledger.record_heartbeat(session.gateway_id, message.reaches_leaders)
             for report in message.reports:
-                if report.status == "abandoned" and report.request_id in session.admissions:
-                    session.admissions[report.request_id].cancel()
                 apply_report = partial(self._apply_report, session, report)
+                admission = session.admissions.get(report.request_id)
+                if admission and report.status == "abandoned":
+                    admission.task.cancel()
+                    if not admission.is_retry:  # so the store has nothing that the ledger lacks
+                        apply_report()
+                        continue
                 self._loader.call_when_loaded(report.request_id, apply_report)
         elif isinstance(message, FlushReply):
             session.has_missed_flush = False
@@ -317,7 +330,7 @@ class LedgerService:
         task.add_done_callback(session.calls.discard)
         if isinstance(call.command, Admit) and call.command.choices:
             request_id = call.command.choices[0].request_id
-            session.admissions[request_id] = task
+            session.admissions[request_id] = _Admission(task, call.is_retry)
             task.add_done_callback(lambda _: session.admissions.pop(request_id, None))
 
     async def _answer_call(self, session: GatewaySession, call: LedgerCall) -> None:
@@ -358,17 +371,25 @@ class LedgerService:
                 await self._upload_record(admit.key_id, choice.request_id, choice.record, uploads)
                 for choice in admit.choices
             ]
-            if refusal := await self._check_admission(admit):  # an upload takes time
+            await self._wait_for_admission_slot()
+            if refusal := await self._check_admission(admit):  # those waits take time
                 return refusal
             uploads.pop_all()
         self.ledger.admit_request(session.gateway_id, admit, record_parts)
+        self._admission_positions.append(self.ledger.writer.log.appended_count)
         await self._committer.wait_for_commit()
         return None
 
+    async def _wait_for_admission_slot(self) -> None:
+        positions, log = self._admission_positions, self.ledger.writer.log
+        while len(positions) == positions.maxlen and positions[0] > log.committed_count:
+            await self._committer.wait_for_commit()
+
     async def _check_admission(self, admit: Admit) -> Failure | None:
         """Refuse only after the reports of all that a client can have seen before its request."""
-        if self.ledger.check_admission(admit):
-            await self._status_flush.run_function()
+        if not self.ledger.check_admission(admit):
+            return None
+        await self._status_flush.run_function()
         refusal = self.ledger.check_admission(admit)
         for choice in admit.choices if refusal else ():  # an earlier ledger may have stored some
             self.ledger.abandon_request(choice.request_id)
