@@ -190,3 +190,28 @@ cores for each pipeline**, so 1,000 workers in 62 pipelines would need 1.9 cores
 | Searches fill the loop to 55%, and to 75% for 3 core-seconds | Chosen. It limits the load, and cuts no cost: long searches take longer. |
 
 The target of 0.6 cores holds with five coordinators in this rig, and **not with two survivors of three**, which then lead four or five pipelines each.
+
+## The ledger at 300 workers
+
+`many_workers.py` with the switches of company-floors.toml: 14 pipelines, 5,000 streams, five coordinators, 20 layers, cost factor 2 and 0.3 of the token cost. It had not run since the ledger replaced the gateways' own writes.
+
+| Code | Machine | Runs in which all streams started | Cores of the ledger's coordinator; of the others | After a leader's kill |
+| --- | --- | --- | --- | --- |
+| 4f452c4f | Idle, 32 cores; 380 s | 0 of 3 | | |
+| Running pipelines share 15 ticks a second | The same, alternated | 1 of 3 | 0.95; 0.65 to 0.73, at 5,973 tokens/s | It ran the ledger too: 31 s, 795 streams over 8 s |
+| 21fbd221, with the other changes since | Idle; 230 s | 0 of 3 | | |
+| f30edf4b: a tenth of the reports, no write for a repeated report, fewer pipelines beside the ledger | The same, alternated | 2 of 3 | 0.90 to 0.93; 0.77 to 0.78, at 5,539 tokens/s | 6.0 s; the ledger survived |
+| At most 64 admissions in the write log (a semaphore, replaced before the commit) | Shared with tests | 1 of 1, without a standstill | 0.98; 0.90, at 3,116 tokens/s | 32 s, 1,094 streams over 8 s |
+
+The host withheld up to 940 core-seconds in a run, more often from the older code, so the pairs are not clean. The three changes of f30edf4b were not measured alone.
+
+**The start collapsed.** No request started for 80 s and more, while the leaders' queues were empty. The load sends 625 requests at once. With five members, a commit needs two round trips on a
+saturated loop, so only 30 to 50 admissions a second were stored. The client leaves a coordinator after 2.5 s without a status. Each of its retries logged an admission and its deletion, and read the store for the abandoned id.
+The log then held more than the 20 s for which a call waits. My first guesses were the rate of the reports and a lost grant; the first was real, but not the cause.
+
+Now an admission writes nothing until fewer than 64 are unstored, so a client that leaves earlier costs no write and no read. A semaphore made the waiting requests sit out a store's outage, so they wait for the commit instead, and share its error.
+
+**0.6 cores are out of reach with local changes.** The profile of four pipelines at 2,111 tokens/s (0.80 cores) was flat: ticks 24% and searches 11%, the workers' results and reports 21%, writes to clients 8%, the ledger and its reports 7%.
+Not built: leaders in processes of their own, which would take 55% off the loop and add a relay of about 8%.
+
+Question for 63 machines: with a core for each worker and each coordinator, does company-floors.toml keep 85%, or do these loops limit it?
