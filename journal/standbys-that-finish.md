@@ -103,3 +103,17 @@ transfer for too long. That seed fails without these changes too, and is open.
 | Queued requests wait while the cache is full | 40 requests of 600 tokens share 4,492 entries, so they run in six rounds. An earlier start would preempt a running stream. |
 | No stream changes its pipeline by plan; a spare worker's drain; a drained node's only cache | Each remedy pauses streams that run undisturbed today. Not attempted. |
 | Full desktops exchange no layers in a cycle; three full desktops after a slowdown | Not attempted. |
+
+## Only while a node leaves
+
+"The most advanced copy first" at first applied always. On a standby whose link cannot follow all layers, it scattered the current ones, and kept fewer. The pool of `test_full_link.py`, simulated, seeds 1 to 3:
+
+| Variant | Current layers of 24 |
+| --- | --- |
+| b1cbf4b1 | 13, 14, 14; the last ones |
+| Always the most advanced | 8, 4, 7; scattered |
+| The same, and a copy gets at least 16% of a full link instead of 2% | 9, 10, 9 |
+| The same, and only a copy below 1% of a link lets another one start | 9, 10, 13 |
+| Never, which without a leaving node is the present code | 14, 14, 10; the last ones |
+
+The gain had been measured only while desktops left, so the rule now applies only then. morning.toml was not rerun.

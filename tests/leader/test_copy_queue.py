@@ -117,9 +117,11 @@ def test_only_standby_of_a_layer_downloads_its_weights_urgently_and_one_at_a_tim
     assert list_urgent_downloads(pool, [1, 0], [1]) == []
 
 
-def test_most_advanced_copy_of_an_exposed_layer_goes_before_the_copies_of_the_target():
+def test_most_advanced_copy_goes_before_the_copies_of_the_target_while_a_node_leaves():
     pool = ThreeMembers()
     pool.third.report = replace(pool.third.report, cached_token_counts={0: pool.entry_count // 2})
+    assert pool.list_running_copies([2], [0], TARGET) == [("other", 2)]
+    pool.views.leaving_nodes = {"owner"}
     assert pool.list_running_copies([2], [0], TARGET) == [("third", 0)]
 
 

@@ -53,6 +53,7 @@ def test_advanced_copy_of_an_exposed_layer_finishes_on_a_node_that_no_plan_selec
         if name != get_owners(pool.routes.decode)[layer]:
             node.cached.discard(layer)
     slow_node.progress["cache", layer] = 0.7
+    pool.nodes[get_owners(pool.routes.decode)[0]].is_leaving = True
     pool.planner._view_key = None
     assert layer in pool.run(5).nodes["node-05"].cached
 

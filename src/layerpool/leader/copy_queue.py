@@ -179,20 +179,20 @@ class CopyQueue:
     ) -> list[Move]:
         """The fewer warm copies of a cache the staying nodes have, the sooner it is copied.
 
-        Any copy protects a layer that has fewer than two, so the most advanced one goes first.
+        While nodes leave, each new target would displace the started copies, so the most advanced
+        one goes first. Otherwise the order of the holdings protects the last layers first.
         """
         nodes = self._views.all_nodes
         copy_counts = Counter(
             chain(*(v for k, v in warm_layers.items() if not nodes[k].is_leaving))
         )
+        step_count = PROGRESS_STEP_COUNT * any(node.is_leaving for node in nodes.values())
         counts: Counter[Member] = Counter()
         ranks = {}
         for move in moves:
             counts[move.destination] += 1
             copy_count, missing_bytes = copy_counts[move.layer], self._count_missing_bytes(move)
-            progress = (
-                PROGRESS_STEP_COUNT * move.present_bytes // (move.present_bytes + missing_bytes + 1)
-            )
+            progress = step_count * move.present_bytes // (move.present_bytes + missing_bytes + 1)
             ranks[move] = (
                 not (is_recovering and _is_required(move)),
                 copy_count > 0,

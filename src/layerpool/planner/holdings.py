@@ -132,8 +132,9 @@ def claim_replicas(
         is_replaced = second.any(axis=0) & bool(snapshot.view.demand.running_count)
         is_replaced &= ~(second & snapshot.is_cached & ~existing).any(axis=0)
         yield Claim(empty_mask, existing & is_replaced, is_urgent=True, may_use_headroom=True)
-        started = _select_started_copies(snapshot) & second.any(axis=0)
-        yield Claim(empty_mask, started, is_repair_urgent, ranks=snapshot.backlogs)
+        if snapshot.is_leaving.any():  # each departure changes the planned copies
+            started = _select_started_copies(snapshot) & second.any(axis=0)
+            yield Claim(empty_mask, started, is_repair_urgent, ranks=snapshot.backlogs)
         yield from (target, surviving[1])
         # The target may wait for the memory of these copies, so they move with its urgency.
         is_missing = target.has_weights > snapshot.is_loaded
