@@ -34,13 +34,11 @@ def fix_placement():
     def accept_sequence(policy, sequence):
         return policy.timing is not None and sequence.issued_length < sequence.prompt_route_end
 
-    def accept_on_decode_route(selector, sequence, batch):
-        return not (sequence.needs_handover or accept_sequence(selector._prompt_policy, sequence))
-
     PlannerAdapter.decide_placement = decide_fixed_placement
     PlannerAdapter.count_pending_layers = lambda adapter, members: 0
     PromptRoutePolicy.accepts_sequence = accept_sequence
-    PrefillSelector._accepts_on_decode_route = accept_on_decode_route
+    assert hasattr(PrefillSelector, "_select_overflow")
+    PrefillSelector._select_overflow = lambda selector, backlog, rate: None
     PrefixCache.get_retention_limit = lambda prefixes, used_token_count: sys.maxsize
     interface.MIN_PROMPT_CACHE_TOKENS = 0
 
