@@ -215,3 +215,16 @@ Now an admission writes nothing until fewer than 64 are unstored, so a client th
 Not built: leaders in processes of their own, which would take 55% off the loop and add a relay of about 8%.
 
 Question for 63 machines: with a core for each worker and each coordinator, does company-floors.toml keep 85%, or do these loops limit it?
+
+### company-floors.toml on 63 machines
+
+**Answer: the loops limit it, and the run never left its warm-up.** 8da0ac09 at `--scale 16`, with five or six workers on each 8-core machine, four cores for each coordinator, and HTTPS. Each pair of switches was capped at 62.5 Mb/s, and each machine at 340 Mb/s.
+The pool served after 126 s, in 14 pipelines, two on each floor. Both waits for standbys timed out. After five and a half minutes of the prefill step only 694 streams ran, and I ended the run, at a cost of 136 core-hours.
+
+The coordinators were at 0.76 to 1.0 cores, with at most 0.13 cores of steal time, and leases lapsed. No leader had a queue, while each gateway refused up to 950 requests a minute after the ledger's timeout of 20 s.
+Beside the flat profile above, the ledger's coordinator spent 7% on TLS handshakes of retries, and 5% on `plan_pool`.
+
+**The bound on the log was not enough.** My explanation, from the logs and not confirmed: the waiting admissions were served oldest first, so each got its slot just before its timeout, and was abandoned before its commit.
+An admission that has waited for 1 s now lets newer ones pass. That has a test, but has not run at this size. The single run of the rehearsal had hidden this, since it needed only 30 admissions a second and no TLS.
+
+What stands in the way: a commit needs several iterations of a full loop, twice with five members. The ledger and the leaders need loops of their own.

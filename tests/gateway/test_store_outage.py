@@ -157,6 +157,30 @@ async def test_requests_share_one_store_timeout(gateway, create_client, kind, ke
     assert time.monotonic() - start_s < 3 * STORE_TIMEOUT_S
 
 
+def count_admissions(service):
+    return sum(len(session.admissions) for session in service._sessions.values())
+
+
+async def test_new_admission_overtakes_those_that_have_waited_long(
+    gateway, create_client, monkeypatch
+):
+    wait_s = 5.0  # far above the time of a commit
+    monkeypatch.setattr("layerpool.ledger.service.MAX_ORDERED_WAIT_S", wait_s)
+    client, service = await create_client(), gateway.ledger_host.service
+    gateway.store.commits_allowed.clear()
+    posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(200))
+    tasks = [asyncio.create_task(post) for post in posts]
+    await wait_until(lambda: count_admissions(service) == 200)
+    await asyncio.sleep(wait_s)
+    tasks.append(asyncio.create_task(read_json(client.post_completion(gateway, max_tokens=2))))
+    await wait_until(lambda: count_admissions(service) == 201)
+    gateway.store.commits_allowed.set()
+    await wait_until(lambda: count_admissions(service) == 0)
+    limits = [request.state.max_tokens for request in service.ledger.requests.values()]
+    assert limits.index(2) < 2 * MAX_UNSTORED_ADMISSION_COUNT
+    await asyncio.gather(*tasks)
+
+
 async def test_retries_during_a_slow_commit_do_not_grow_the_write_log(gateway, create_client):
     client = await create_client()
     await read_json(client.post_completion(gateway, max_tokens=1))
@@ -164,16 +188,13 @@ async def test_retries_during_a_slow_commit_do_not_grow_the_write_log(gateway, c
     store.commits_allowed.clear()
     read_count = store.read_count
 
-    def count_admissions():
-        return sum(len(session.admissions) for session in service._sessions.values())
-
     for _ in range(4):
         posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(100))
         tasks = [asyncio.create_task(post) for post in posts]
-        await wait_until(lambda: count_admissions() == 100)
+        await wait_until(lambda: count_admissions(service) == 100)
         for task in tasks:
             task.cancel()
-        await wait_until(lambda: count_admissions() == 0)
+        await wait_until(lambda: count_admissions(service) == 0)
     assert len(service.ledger.requests) <= 1 + MAX_UNSTORED_ADMISSION_COUNT
     assert store.read_count - read_count < 100
     store.commits_allowed.set()

@@ -52,6 +52,7 @@ MAX_SYNCHRONIZED_SAVE_COUNT = 500  # with more unsaved requests, usage lags by t
 MAX_CONCURRENT_UPLOAD_COUNT = 4  # their parts fill one commit
 MAX_UNSTORED_ADMISSION_COUNT = 64
 """They fill two commits. Others wait without a write, so clients' retries cannot grow the log."""
+MAX_ORDERED_WAIT_S = 1.0  # an admission that has waited longer yields its slot to newer ones
 
 _NOT_FOUND = Failure("request_not_found", "")
 
@@ -381,9 +382,12 @@ class LedgerService:
         return None
 
     async def _wait_for_admission_slot(self) -> None:
-        positions, log = self._admission_positions, self.ledger.writer.log
+        """Under overload, new calls go first: the oldest would time out before their commit."""
+        positions, log, start_s = self._admission_positions, self.ledger.writer.log, get_time_s()
         while len(positions) == positions.maxlen and positions[0] > log.committed_count:
             await self._committer.wait_for_commit()
+            if get_time_s() - start_s > MAX_ORDERED_WAIT_S:
+                await asyncio.sleep(0)
 
     async def _check_admission(self, admit: Admit) -> Failure | None:
         """Refuse only after the reports of all that a client can have seen before its request."""
