@@ -219,7 +219,7 @@ Question for 63 machines: with a core for each worker and each coordinator, does
 ### company-floors.toml on 63 machines
 
 **Answer: the loops limit it, and the run never left its warm-up.** 8da0ac09 at `--scale 16`, with five or six workers on each 8-core machine, four cores for each coordinator, and HTTPS. Each pair of switches was capped at 62.5 Mb/s, and each machine at 340 Mb/s.
-The pool served after 126 s, in 14 pipelines, two on each floor. Both waits for standbys timed out. After five and a half minutes of the prefill step only 694 streams ran, and I ended the run, at a cost of 136 core-hours.
+The pool served after 126 s, in 14 pipelines, two on each floor. Both waits for standbys timed out. After about six minutes of the prefill step only 694 streams ran, and I ended the run, at a cost of 136 core-hours.
 
 The coordinators were at 0.76 to 1.0 cores, with at most 0.13 cores of steal time, and leases lapsed. No leader had a queue, while each gateway refused up to 950 requests a minute after the ledger's timeout of 20 s.
 Beside the flat profile above, the ledger's coordinator spent 7% on TLS handshakes of retries, and 5% on `plan_pool`.
