@@ -115,5 +115,5 @@ checker does. Creation adds a number instead, and only a rename is refused.
 
 ## Reservations in the store
 
-In 0.4.0, reservations by request replaced each gateway's leased sums. See [polled tokens](bug-polled-tokens-count-twice.md),
-[freezes](bug-freeze-doubles-key-limits.md), [resumes](bug-resumes-exceed-daily-limit.md) and [lost usage](bug-usage-lost-at-stop.md).
+In 0.4.0, reservations by request replaced each gateway's leased sums. See [polled tokens](bugs/polled-tokens-count-twice.md),
+[freezes](bugs/freeze-doubles-key-limits.md), [resumes](bugs/resumes-exceed-daily-limit.md) and [lost usage](bugs/usage-lost-at-stop.md).

@@ -1,6 +1,6 @@
 # Baselines of release 0.4.0 with the new warm-up
 
-Commit 7f32409, the head of the branch `baseline`, is release 0.4.0 (b1b23a3) with only the testbed's and the simulator's changes: switches, the new [warm-up](warm-up.md),
+Commit 7f32409 was on a branch that is not in this repository, so these runs cannot be repeated exactly. It was release 0.4.0 (b1b23a3) with only the testbed's and the simulator's changes: switches, the new [warm-up](warm-up.md),
 and [congested links](simulated-packet-loss.md). Its planner ignores `--switch`. Some runs used its ancestor 755f9ca, which differs only in tests and the journal.
 
 A share is the work ratio: throughput over the ceiling, with prompts counted by their cost. Each phase has its share and its longest pause.

@@ -126,5 +126,5 @@ unsynced writes. The tests kill and freeze processes.
 
 ## Later changes
 
-Several statements above were wrong or are superseded: see bug-recovered-member-acknowledges-alone.md,
-bug-stale-log-wins-recovery.md, bug-damaged-etcd-database.md and bug-first-coordinator-old-image.md.
+Several statements above were wrong or are superseded: see bugs/recovered-member-acknowledges-alone.md,
+bugs/stale-log-wins-recovery.md, bugs/damaged-etcd-database.md and bugs/first-coordinator-old-image.md.

@@ -61,4 +61,4 @@ At real size (ee21868), a node under a 30% quota stopped sending heartbeats when
 It was excluded four times, and each return moved 10 to 19 layers. [silent-workers.md](silent-workers.md) has its causes.
 
 One cut link keeps one of its ends excluded, although an order in which they are not adjacent could use both.
-If the pipeline needs both, see [bug-cut-link-stops-pool.md](bug-cut-link-stops-pool.md).
+If the pipeline needs both, see [bugs/cut-link-stops-pool.md](bugs/cut-link-stops-pool.md).

@@ -2,7 +2,7 @@
 
 **Problem.** LiteLLM 1.83 takes a lost connection for the end of a stream. The gateway followed each event with a padded,
 unfinished line that LiteLLM's parsers reject at a cut: three kinds of line, and 512 bytes to 4 KiB for each event. Three repairs
-later (`bug-litellm-*.md`, `bug-lagging-litellm-accepts-cut-answers.md`), a cut inside a large event still passed as a complete answer.
+later (`bugs/litellm-*.md`, `bugs/lagging-litellm-accepts-cut-answers.md`), a cut inside a large event still passed as a complete answer.
 
 **Measurement.** LiteLLM 1.116.2 with openai 3.80, against the gateway without any guard. Each row ran synchronously, and asynchronously
 on both transports (aiohttp and httpx). The APIs are `openai/`, `hosted_vllm/`, `text-completion-openai/`, Responses and the bridge from chat to Responses.

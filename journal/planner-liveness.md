@@ -39,7 +39,7 @@ an advancing transfer is overdue after 12 s.
 Full nodes still cannot exchange layers, so a drain that needs a cycle of moves does not end. No seed produced one.
 **Seed 862 still fails**, the only one of seeds 700 to 999. Its cache fills all memory, and its target lacks 0.3% of one node's memory for the reserve,
 which the score tolerates and `fit_claims` does not. An overdue drain should lower the reserve instead.
-bug-drain-never-ends.md has the later fixes of both.
+bugs/drain-never-ends.md has the later fixes of both.
 A simulated drain of the fastest of four nodes takes 55 s with disks of 500 MB/s, and 60 s with 20 MB/s.
 
 ## Found on the way

@@ -515,13 +515,13 @@ In seed 705 one key had 295 requests, which waited 46 s at the median and 96 s a
 77 s and completed. The rule counts a queued request as a stream that does not advance, and this load keeps the queue that long. No promise
 bounds a wait in the queue below the stall timeout, so this is no bug of the product. The rule was not changed.
 
-The usage of seed 801 has [a fix](bug-sequence-log-loses-usage.md). The stream ran on the leader, which was killed and lost its disk 0.8 s after a cutover. Its successor should
+The usage of seed 801 has [a fix](bugs/sequence-log-loses-usage.md). The stream ran on the leader, which was killed and lost its disk 0.8 s after a cutover. Its successor should
 have counted the last 4.3 s from the workers' sequence log. It took over within 33 ms.
 
 ## Seeds 801, 705 and 55103, traced
 
-**Seed 801** broke two rules on 3cfee4e. Both were bugs of the product: [a false 429](bug-one-key-fills-the-queue.md), and
-[a coordinator that stayed unready](bug-etcd-member-never-catches-up.md).
+**Seed 801** broke two rules on 3cfee4e. Both were bugs of the product: [a false 429](bugs/one-key-fills-the-queue.md), and
+[a coordinator that stayed unready](bugs/etcd-member-never-catches-up.md).
 
 **Seed 55103.** Its options were not recorded, except for three workers and SmolLM2-135M. That model needs 373 MB with the cache of one context, and two
 workers have 313 MB at the default `--memory-share`. A drain is impossible below a share of 0.57. The check expected every planned drain to end. Where the
@@ -550,7 +550,7 @@ deleting client's request, and a polled background response counted once for eac
 any run, a request that a fault had delayed before its first token could pass the 60 s. The extension now applies only if the same load has exceeded the 60 s
 before the first fault, as in seed 705. All other runs, and `record`, have the earlier rule. Seed 705 was not run again after this change.
 
-The extension was later removed, since it was weaker than the guarantee. [The pause of 148 s](bug-preempted-stream-starves.md) is traced.
+The extension was later removed, since it was weaker than the guarantee. [The pause of 148 s](bugs/preempted-stream-starves.md) is traced.
 
 ## Kills during admissions
 

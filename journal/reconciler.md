@@ -75,7 +75,7 @@ These come from reading the code. None was measured.
 | --- | --- | --- |
 | A started move finishes | The last branch of `Reconciler.reconcile_holdings`; `planner/target.py` | The branch can add the holdings of `moves.list_moves()` that have started, if `count_cache_capacity` allows. That keeps the bytes, but only a target that includes them uses them, so `PipelineView` needs the moves too. `Target._update_eviction` abandons a target after 12 s without progress. |
 | Ordered moves through full nodes | `planner/holdings.py` (`rank_moves`, `fit_claims`), `planner/cutover.py` | A `BLOCKED` move is the case. Today `Target.is_deadlocked` stops the pipeline for it. |
-| Drop weights and pause before preempting | `CapacityTracker.update_capacity`, `CacheManager._preempt_excess` | `preemption_token_count` is the largest sample of 6 s, whether or not a cutover is about to free memory. The tracker can read the moves. A pause needs one more field of `Capacity`, which `MicrobatchIssuer` obeys. The worker's `MemoryGuard` evicts owned layers after 8 s on its own, so both must change together. A new leader has no earlier sample (bug-failover-preempts-for-stale-standby.md). |
+| Drop weights and pause before preempting | `CapacityTracker.update_capacity`, `CacheManager._preempt_excess` | `preemption_token_count` is the largest sample of 6 s, whether or not a cutover is about to free memory. The tracker can read the moves. A pause needs one more field of `Capacity`, which `MicrobatchIssuer` obeys. The worker's `MemoryGuard` evicts owned layers after 8 s on its own, so both must change together. A new leader has no earlier sample (bugs/failover-preempts-for-stale-standby.md). |
 | A replay only if it ends sooner than the copy | `PlanTransitions._get_cold_failover_delay_s` and `_awaits_suspect_owner`; `planner/cutover.py:select_failover` | Three timers decide this one question: 3 or 60 s, half of the replay's time, and the planner's `return_timeout_s`. One comparison could select the `Situation`. A cache move's `present_bytes` over time is the measured rate. |
 | A recovery keeps partial copies | The first branch of `planner/holdings.py:claim_replicas` | It claims only warm caches. The reconciler's rule for started moves would cover it too. |
 | A replay uses cache that returns | `Reconciler._find_returning_members`, `Sequence.trusted_lengths`, `SequenceTable.rewind_sequences` | A return is an input only while `SERVING`. A returning worker then applies the fences that it missed, which truncate it to the replay's progress. Lengths are read from the workers only at a fence. |

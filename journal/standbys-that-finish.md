@@ -99,7 +99,7 @@ transfer for too long. That seed fails without these changes too, and is open.
 
 | Issue | Why |
 | --- | --- |
-| A replay outlasts 600 s | Its test needs 104 s for weights and 440 s of all remaining processors, which leaves 9% for the resumed streams; their gap of 1.6 s takes more ([bug-slow-replay.md](bug-slow-replay.md)). |
+| A replay outlasts 600 s | Its test needs 104 s for weights and 440 s of all remaining processors, which leaves 9% for the resumed streams; their gap of 1.6 s takes more ([bugs/slow-replay.md](bugs/slow-replay.md)). |
 | Queued requests wait while the cache is full | 40 requests of 600 tokens share 4,492 entries, so they run in six rounds. An earlier start would preempt a running stream. |
 | No stream changes its pipeline by plan; a spare worker's drain; a drained node's only cache | Each remedy pauses streams that run undisturbed today. Not attempted. |
 | Full desktops exchange no layers in a cycle; three full desktops after a slowdown | Not attempted. |

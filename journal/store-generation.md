@@ -4,8 +4,8 @@
 
 Release 0.4.0 had eight known issues of one kind: an old copy of a coordinator's store answered, with revoked keys, or a restore took
 or blocked workers against its operator's intent. Three mechanisms guessed: a restore fence with timeouts of 2, 5 and 15 s, a record
-of the last start's mount point and time, and a record of services. Their journal entries (`bug-trial-*`, `bug-replaced-*`,
-`bug-absent-disk-*`, `bug-older-restore-*`) call the remaining cases undecidable. They are, from what those mechanisms observed: a trial
+of the last start's mount point and time, and a record of services. Their journal entries (`bugs/trial-*`, `bugs/replaced-*`,
+`bugs/absent-disk-*`, `bugs/older-restore-*`) call the remaining cases undecidable. They are, from what those mechanisms observed: a trial
 and a real restore produce the same events, and an image is identical to the disk that it was made of. The missing inputs are the
 operator's intent, and the memory of another machine.
 

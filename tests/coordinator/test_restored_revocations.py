@@ -10,7 +10,7 @@ from tests.coordinator.test_store_procedures import local, replace_with_backup  
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-refuses-reenrolled-worker.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-refuses-reenrolled-worker.md"
 )
 async def test_worker_that_enrolled_again_after_the_backup_stays(local, tmp_path):  # noqa: F811
     async with local.open_node() as node:

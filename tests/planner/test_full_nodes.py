@@ -15,7 +15,7 @@ class ExtraStageError(Exception):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=ExtraStageError, reason="journal/bug-tight-pools-stay-slow.md"
+    strict=True, raises=ExtraStageError, reason="journal/bugs/tight-pools-stay-slow.md"
 )
 def test_layers_shift_through_full_nodes_after_a_slowdown():
     """Each node between node-00 and node-05 would have to release a layer before it loads one."""

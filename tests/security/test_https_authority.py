@@ -132,7 +132,7 @@ def test_earlier_copies_still_verify_what_they_permit(tmp_path, monkeypatch):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="journal/bug-earlier-authority-rejects-private-addresses.md",
+    reason="journal/bugs/earlier-authority-rejects-private-addresses.md",
 )
 def test_earlier_copy_verifies_a_private_address_after_a_public_one_is_added(tmp_path):
     pool_authority = create_pool_authority()

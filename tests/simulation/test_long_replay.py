@@ -44,7 +44,7 @@ def create_replay_scenario():
     return replace(scenario, duration_s=2 * STALL_TIMEOUT_S, events=(crash,))
 
 
-@pytest.mark.xfail(strict=True, raises=StreamStalledError, reason="journal/bug-slow-replay.md")
+@pytest.mark.xfail(strict=True, raises=StreamStalledError, reason="journal/bugs/slow-replay.md")
 def test_every_stream_of_a_large_replay_resumes_before_the_stall_timeout():
     """Without standbys, the crash of three owners loses their layers' cache."""
     options = PoolOptions(standby_mode="off")

@@ -74,7 +74,7 @@ def test_a_slowdown_of_the_only_standby_pauses_no_stream_under_long_prompts():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=RecoveryTimeoutError, reason="journal/bug-slowdown-without-standbys.md"
+    strict=True, raises=RecoveryTimeoutError, reason="journal/bugs/slowdown-without-standbys.md"
 )
 def test_throughput_returns_if_the_throttled_node_has_the_only_cache():
     speeds = {"a": 1.0, "b": 0.8, "c": 0.8, "d": 0.6}

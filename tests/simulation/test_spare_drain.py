@@ -18,7 +18,7 @@ class PreemptionError(Exception):
         pytest.param(
             True,
             marks=pytest.mark.xfail(
-                strict=True, raises=PreemptionError, reason="journal/bug-spare-drain-preempts.md"
+                strict=True, raises=PreemptionError, reason="journal/bugs/spare-drain-preempts.md"
             ),
         ),
     ],

@@ -38,7 +38,7 @@ def measure_slowdown(seed):
 
 
 @pytest.mark.xfail(  # seed 1 is so near the limit that unrelated changes decide its result
-    strict=False, raises=RecoveryTimeoutError, reason="journal/bug-tight-pools-stay-slow.md"
+    strict=False, raises=RecoveryTimeoutError, reason="journal/bugs/tight-pools-stay-slow.md"
 )
 def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
     for seed in (1, 7, 8):
