@@ -100,13 +100,19 @@ def test_rolling_restart_loses_no_stream(start_pool, monkeypatch, tmp_path):
 
 
 def test_idle_pool_uses_almost_no_cpu(local_pool):
-    """The bound detects a busy loop. CPU time, unlike latency, does not depend on other load."""
+    """A busy loop exceeds the bound in every window.
+
+    An idle pool exceeds it in some: a loaded virtual machine can triple all processes' CPU time.
+    """
     pool = local_pool
     with create_load(pool):
         pass
     processes = {host: psutil.Process(pool.get_pid(host)) for host in pool.spec.host_names}
     for process in processes.values():
         process.cpu_percent()
-    time.sleep(5)
-    cpu_percents = {host: process.cpu_percent() for host, process in processes.items()}
+    for _ in range(36):
+        time.sleep(5)
+        cpu_percents = {host: process.cpu_percent() for host, process in processes.items()}
+        if max(cpu_percents.values()) < 15:
+            break
     assert max(cpu_percents.values()) < 15, cpu_percents
