@@ -77,3 +77,41 @@ DeepSeek R1's distillations, SmolLM and others), rendered five histories with an
 Two faults appeared. A system message without any other was dropped by Mistral 7B v0.1's template and refused by Llama's with tools.
 Qwen3-Coder's `<function=name>` with XML parameters passed for Llama's form; it now gets the instructions of any other template.
 No weights of these families were available.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Forms of tool calls
+
+The call that the chat template writes selects a family. The model may use each form of it, with or without whitespace.
+
+| Family | Forms | Starts |
+| --- | --- | --- |
+| Hermes, Qwen | `<tool_call>{"name": ..., "arguments": ...}</tool_call>`, also with the name last, or with a list of calls | Anywhere |
+| Mistral | `[TOOL_CALLS][{"name": ..., "arguments": ...}]`, also with `"id"`, or with the name last | Anywhere |
+| Mistral Small 3.2 | `[TOOL_CALLS]name[ARGS]{...}`, also with `[CALL_ID]` | Anywhere |
+| Llama 3.1 to 3.3 | `{"name": ..., "parameters": ...}`, also with `"type": "function"` first, or several with `;` or whitespace between them; `<function=name>{...}</function>` | At the start of the answer, with a tool's name; also anywhere after `<\|python_tag\|>`, there with `"arguments"` too |
+| Llama, in Python's syntax | `[name(a=1), other(b='x')]`; `<\|python_tag\|>name.call(a=1)` | A list at the start of the answer, with a tool's name; either anywhere after `<\|python_tag\|>` |
+| Any other template | The first row's, which instructions in the system message ask for | Anywhere |
+
+- With a response format, calls start only at the start of the answer. A Llama answer that begins like a call is then sent
+  at its end. It is a call if it is valid as one, unless it is also an instance of a schema that mentions `parameters`.
+- A Python call has keyword arguments with Python's or JSON's literals. Its `arguments` are JSON, in one delta.
+  These forms are off if the tools' schemas, with their descriptions, exceed 16 KiB.
+- Only the last row has run with real weights (SmolLM2). The others are tested with scripted answers.
+
+### Histories
+
+A history means the same with every template. Results are matched to calls by id, and put in the calls' order. Further
+changes apply only where the template would refuse or drop something:
+
+| The template | The prompt has |
+| --- | --- |
+| Requires ids of 9 characters | Such ids |
+| Takes one call in a turn | A turn for each call, followed by its result |
+| Drops the text of a message with calls | That text before the calls |
+| Takes one system message, or none | All of them joined, in that message or in the first user message |
+| Drops the system message unless a user's message is last | It in the last user message |
+| Drops or refuses a system message that is the only message | It as a user message |
+| Requires alternating roles | Consecutive messages joined, and an empty message where a turn is missing |

@@ -117,3 +117,22 @@ checker does. Creation adds a number instead, and only a rename is refused.
 
 In 0.4.0, reservations by request replaced each gateway's leased sums. See [polled tokens](bugs/polled-tokens-count-twice.md),
 [freezes](bugs/freeze-doubles-key-limits.md), [resumes](bugs/resumes-exceed-daily-limit.md) and [lost usage](bugs/usage-lost-at-stop.md).
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Usage
+
+Usage counts each generated token once, however many coordinators serve it, also if no client has received it. The day is that of
+the majority of the coordinators' clocks. A prompt is counted with its admission, and an answer before its stream ends; that waits
+for the store for at most 1 s.
+
+A coordinator sends tokens only within a *grant*, which the store has beforehand, and which is at most 256 tokens ahead. If the
+coordinator fails, each of its streams is charged its whole grant after 8 s. The end of the request, a resume beyond the grant,
+or the return of that process corrects the count. So usage is never too low, and at most 256 tokens too high for each abandoned stream.
+
+On a full disk, SQLite continues in a reserve of 6 MB, and admits no request. While the store refuses all writes, streams of keys
+with a daily limit pause at the end of their grant. Other streams continue. Their coordinator keeps those grants in a preallocated file, and has them
+charged at its next start. The count stays too low only if that file is lost or unwritable too, and no client resumes. An answer's `usage` waits for the
+store only if its `cached_tokens` is above 0 and not stored yet, since a resume must repeat that count.

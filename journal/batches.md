@@ -126,3 +126,26 @@ at once see each other only in the store's size.
 The record already names the valid parts of both result files, and they end at a line. So they can be read at any time. The ids have their own
 fields, since programs take `output_file_id` as the sign of a whole file. The command downloads the partial files whole, for at most 2% of its time.
 Appending by `Range` was rejected, because after the restore of a backup the new bytes would not continue the old ones.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### One batch
+
+Any gateway stores an upload, in compressed parts, and creates a batch. The ledger's coordinator runs it (`gateway/batches/`).
+`Feeder` admits each line as a background request whose id and default seed follow from the batch and the line's index, while few lines wait for
+their first token. `ResultWriter` appends the answers to the result files through the ledger's write log, then logs the batch's record, and then
+deletes the requests. So after any prefix of those writes a line has its result or its request, and a new `BatchRun` continues from the record.
+
+### Figures
+
+`pytest -s tests/batches/measure_batches.py`, with two workers and synthetic models on four cores of a busy x86-64 virtual machine:
+
+| Measurement | Result |
+| --- | --- |
+| 5,000 lines through a freeze of all workers, a kill of all three coordinators, and the loss of the ledger's disk | Each result equals the reference, and is charged once. |
+| Throughput, as a share of a closed loop of 100 or 400 clients | 95 to 129% in 9 runs |
+| Upload and download of 209 MB of random text, with three coordinators | 41 s and 8 s. etcd's file grows by 165 MB, and its memory by 520 MB. |
+| Admission of an interactive request during that upload | Median 17 ms, maximum 72 ms; 14 ms when idle |
+| That file's 50,000 short lines | 190 a second, with at most 185 MB in a coordinator. Admissions take 56 ms in the median, and up to 0.4 s. |

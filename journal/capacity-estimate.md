@@ -64,3 +64,58 @@ The fourth pool needed 100 s to settle: 32, 38, 41, 42, 45 and then 52 tokens/s 
 
 Three runs with new loads were to confirm the rule, and **did not**. The load average rose to 66, and another program was seen on a worker's core, at a higher priority. In the first, one row's probe went from 1.8 to 4.8 ms, and the throughput
 fell from 41 to 24 tokens/s in mid-run. The ratios were 2.20, 2.21 and 0.44 (1.7B); 1.47, 1.41 and 0.88 (135M); and 1.48, 1.72 and 0.20 (360M). All three pools ended with a prompt route, and had speculation on. They need repeating on reserved cores.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### How the estimate is made
+
+1. Each worker times a layer of the model's shape with its own kernels, threads and CPU limit: 1 to 128 tokens, attention and sampling.
+   The weights are zeros in 40 MB of memory. A pseudorandom router spreads tokens evenly over any experts.
+2. The command runs the planner's division, search and cost model on those times, and on the workers' memory and links.
+3. The scheduler's budgets give the number of requests that wait for a first token.
+
+The pool keeps serving. A worker times the layer between its jobs, in slices of 3 ms, or up to 40 ms for sampling, and takes at most a tenth of its time from them.
+It needs 125 MB below its memory limit. During the 15 to 27 s for a 70B model, a busy worker's mean token gap rose by 7% to 23%, and its longest gap by about 80 ms.
+
+### Accuracy
+
+Each cell is the estimate over the value measured in one run, after two minutes under load. The goal is 0.75 to 1.25, and bold values miss it. Each worker has one virtual Zen 5 core,
+whose speed varied by half with other load on the machine. With two workers, the coordinator took a tenth of their cores. There was no steal time.
+
+```sh
+python benchmarks/estimate_accuracy.py 1.7B-int4 --workers 0 1 2 --other-cores 3 --streams 8 --prompt-tokens 100 --output-tokens 50
+```
+
+| SmolLM2; workers; load | One stream's speed | Its first token | Throughput | A stream's speed under load | First token under load |
+| --- | --- | --- | --- | --- | --- |
+| 135M BF16; two; 16 x (128 + 64) | 1.02 | 1.15 | 1.02 | 1.03 | 1.15 |
+| 360M `int8`; two; 8 x (128 + 64) | 1.04 | **1.34** | 1.18 | 1.03 | **0.42** |
+| 1.7B `int4`; two; 12 x (80 + 80) | 1.25 | 0.75 | 1.21 | 1.19 | 0.85 |
+| 1.7B `int4`; three, with speculation; 8 x (100 + 50) | **1.49** | **0.71** | 1.22 | 1.25 | 0.97 |
+
+**One rule of the estimate was fitted to these four runs, and no undisturbed run has confirmed it.** In three later runs, other programs competed for the workers' cores at times.
+The throughput's ratio was then **1.4** to **2.2**, and that of the first token **0.2** to 0.9.
+
+In the first minute after a rise of the load, a pool delivered 71% to 96% of its later throughput. No model above 1.7B has been run.
+A generated mixture of experts on one worker had ratios of 0.80 to **1.37**, with an earlier scheduler. The table of shapes is from that time too, and has float16 attention.
+
+The estimate is of a settled pool. It omits slowdowns, failures and the coordinators' CPU limit.
+It is too high for a processor with much more than 40 MB of last-level cache, which holds the timed weights.
+
+### Synthetic costs
+
+The benchmarks use a synthetic model with the sizes of a 70B model in BF16, and far cheaper layers. Their shares of the ceiling describe the pool.
+**Their tokens per second describe no real model.**
+
+| One layer, milliseconds | 1 row | 16 rows | Each 1,000 attended tokens of a decode |
+| --- | --- | --- | --- |
+| Synthetic, at speed 1 | 1.6 | 2.9 | 0.015 |
+| 70B, `int4`, AVX-512 | 23 | 70 | 1.0 |
+| 70B, `int4`, AVX2 | 24 | 165 | 1.3 |
+| 70B, BF16, AVX-512 | 81 | 199 | 1.0 |
+| 235B with 22B active, `int4`, AVX2 | 10 | 104 | 1.3 |
+
+The real layers ran on one virtual Zen 5 core. With three such cores for speed 1, the 70B model's 16 rows cost 8 to 23 times as much as the synthetic ones.
+`benchmarks/scenarios/measured-costs.toml` has the costs of the second row on three cores.

@@ -65,3 +65,20 @@ alternated runs each, on a machine with a load of 30 to 70 on 32 cores.
 | Coordinator CPU for each token | 167 to 182 µs, median 173 | 177 to 208 µs, median 179 |
 
 The noise hid a difference of 6%. [token-overhead.md](token-overhead.md) has a measure that resolves it, and its removal.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### A coordinator's processes
+
+| Where | Work | Bound |
+| --- | --- | --- |
+| The event loop | Lease, commits, scheduling, the ledger | |
+| | HTTP and the encoding of answers | A time slice for each API key in each iteration |
+| | Plan searches | Slices from the time that other work leaves, with a minimum share |
+| | Workers' reports | Frequent from the workers that it leads, and at a fixed total rate from all others. A change of state arrives at once. |
+| A thread pool | Tokenization and validation | Keys take turns. Requests with a schema have a queue of their own. |
+| A thread | The history's file and its queries | Nothing else waits for it. |
+| The sampler process, started on demand | Grammar masks and penalties | Each key has queues for new, fast and slow samplers. A sequence stays out of the microbatches until its mask arrives. If the process ends or freezes, another rebuilds the samplers from their tokens. Only a request that is in the process at several such losses in a row fails. |
+| Validator processes, started on demand | Validation of finished JSON values, for the sampler process and the gateway | 2 s of CPU time for a value, and on Linux 512 MiB. One that ends, or is silent for 10 s, is replaced, for up to three attempts. |

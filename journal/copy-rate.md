@@ -52,3 +52,48 @@ On simulated separate machines with ports of 122 MB/s, six workers estimated 101
 
 The adaptive rate alone, with chunks of 24 ms, on six days of eight desktops with the default hardware: -0.6 ± 1.6 points of `work_ratio`. The time with transfers fell by 14 to 31% on the four days that were inspected. Those days have exact
 estimates, and most of their copies are caches that were urgent already.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Traffic classes
+
+Each worker has one scheduler for each direction of its link. A share is of the rate that the higher
+classes leave.
+
+| Class | Traffic | Limit |
+| --- | --- | --- |
+| Activations | Microbatches; each route has its own connections | None |
+| Tail | Cache that an owner lacks | None |
+| Live | Pushes, and gaps under 2% of a replica | 90%; a burst to one follower takes at most 40% of the link |
+| Urgent | A copy that the plan waits for | None for the first copy. Further ones get 85%, or 70% at a node of the decode route. |
+| Repair | Any other copy for a holding | The same, with 80% and 50%; paused by an urgent copy at either end |
+| Prefetch | Weights for the disk | 35%, or 15% likewise; paused by any other copy at either end, and for 5 s by a late frame |
+
+The *first copy* of each direction takes what its path has left, so that it ends before the next one. At the recipient it is the first in transfer order; at the
+source, the oldest of the highest class.
+
+The recipient finds that rate from the delay of its chunks, which take 40 ms each. Every 0.15 s, it raises the rate by 2%, or by 20% at the start. If all chunks of that time have
+queued for over 6 ms (25 ms while no tokens flow), it continues at 80% of what arrived. The rate stays above 40% of what the pipeline leaves at both ends. On Linux, the source's kernel spaces the packets.
+
+- A CPU quota delays chunks as a queue does, so a copy to or from a throttled worker has only its class's share. That worker itself allows an urgent copy its whole link.
+- A throttled worker sends and receives copies at no more than 30 MB/s each while it computes a decode
+  step, because they use its CPU quota. It reads its disk at no more than 100 MB/s.
+- Copies pause for 0.2 s at a cutover, and for half of the time while pushes arrive over 0.6 s late.
+- If pushes stay late, the follower suspends half of its third copies from that owner for 8 s. Without any, it suspends half of the
+  other standbys that the plan does not wait for.
+- An owner whose link is full pushes to owners first, then to the standbys that the plan waits for. It drops what has waited for 2 s.
+
+The *budget* for pushes is the rate of a worker's link minus the recent peak of its activations, and at least a quarter of the link.
+With three or more owners:
+
+| Pushes take | The follower |
+| --- | --- |
+| Over 55% of the budget for a second | Has the owners pace its standbys' pushes to 90% of the budget in all, for 10 s |
+| Over 70% for 4 s | Suspends standbys until they take 55%: third copies first, then cache-only holdings, and last those that the plan waits for. These resume when the link has room, and a holding with weights after 30 s at the latest. |
+
+### Uplinks
+
+With `--switch` labels, copies that cross an uplink share 50% of its rate, or 75% while the pipeline is stopped. The leader divides that among
+their recipients, and prefetches get another 10% in all. Each pipeline counts only its own copies.

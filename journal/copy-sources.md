@@ -45,3 +45,18 @@ A wrong guess, then: that the sources limit a joiner. In each variant it gained 
 
 Prefetching all layers under load cost 2%. A busy worker now takes one distant layer after each 5 minutes without a new holding, which fills a disk in about a working day (calculated), and never
 starts one in a disturbed pool. A paused worker still prefetches nothing: its owner has asked for the desktop back, and the documents of all releases promise that.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Sources of weights
+
+| Order | Sources | Use |
+| --- | --- | --- |
+| 1 | Healthy peers, from their memory or their disks; only those on the same switch, if there are any. An idle origin on that switch also serves a holding. | Up to three at once for an urgent download. Peers with decode steps are last. |
+| 2 | Peers on other switches, coordinators and origins, and throttled peers without decode steps | Up to four at once, and only for a holding whose sources above are busy or have failed. The origins send a layer to one worker at a time, which then passes it on. |
+| 3 | Throttled peers with decode steps | One |
+
+A download leaves a peer that becomes throttled. Within a traffic class, a started download finishes before the next one.
+A layer is used only if it matches its BLAKE3 digest; a source that sent wrong bytes is avoided for a minute.

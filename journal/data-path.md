@@ -92,3 +92,40 @@ Three workers under `bench --scale 1`, with 12 layers and 56 streams. The CPU ti
 The host's load varied, so part of that is noise: relative to the interpreter's own time, the loop fell by 31%. The simulator's cost of a byte was halved to match, and that of a frame stands.
 
 What remains is 43% in the interpreter, with no function above a tenth of it, and 22% in the kernel. A frame of 2 KB costs 0.3 ms because the loop wakes with cold caches.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### A worker's memory
+
+Weights and cache get the limit less 200 MB. All else shares those 200 MB.
+
+| Memory | Bound |
+| --- | --- |
+| A microbatch's activations, and the cache entries that it writes to one layer | 8 MiB for the prefill and 32 MiB for the decodes of each service tier |
+| One copy of cache entries: a push, a pull, or a move between a worker's two caches | 4 MiB |
+| Dropped layers, whose pages a thread returns in the background | New weights and replicas wait for them if both do not fit. Within 40 MB of the limit, each job or push first returns as much as it writes. |
+| A cache that has outgrown the limit | Standbys are evicted after 2 s, or at once if the growth brings the resident size within 40 MB of the limit. Owned layers follow after 8 s. In both groups, weights go before cache. |
+| Checksums of the loaded weights | 8 bytes for each panel or embedding row; 2 for each row of a synthetic layer |
+| Freed heap | Returned every 20 s, and twice a second while the runtime has over 140 MB |
+
+### Connections
+
+All are TLS with certificates of the pool's authority. A frame is two lengths, a MessagePack header
+and a raw payload. Each kind of traffic has its own connection, so none queues behind another. A connection
+closes when its keep-alives stop, or when its send buffer is full.
+
+| Channel | Between | Carries | Flow control |
+| --- | --- | --- | --- |
+| `control` | worker and every coordinator | heartbeats, assignments, token ids | |
+| `activations`, `prompts` | consecutive owners on the decode and on the prompt route | microbatches | the leader's microbatch count |
+| `cache` | follower and owner | new entries, pushed; older ones, pulled | what is unsent stays in the cache |
+| `weights` | worker and peer or origin | chunks, pulled | a few chunks in flight |
+| `echo` | any two workers | a test of the connection | |
+| `peer` | coordinators | requests, tokens, load | |
+| `history` | coordinators | samples and events, pulled | one page at a time |
+| `ledger` | each coordinator and the ledger's | admissions, reports, grants | |
+
+Each worker schedules its link, so that copies build no long queue in
+front of activations.

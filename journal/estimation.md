@@ -68,7 +68,7 @@ confirm either goal. The benchmark needs six idle cores.
 Pinning alone did not give it those: other processes still ran there, and the workers' threads waited for 23 to 77% of their running time.
 `SCHED_IDLE` on the others did not help, because the kernel's autogroups divide a core by session first.
 
-On six reserved cores ([figures](../docs/checkpoints.md#uneven-workers)), the result was 100%, 90% and 100%, and one cutover at 62 s.
+On six reserved cores ([figures](#uneven-workers)), the result was 100%, 90% and 100%, and one cutover at 62 s.
 
 - All windows at 16 streams had the same decode route. They differ by the machine's memory bandwidth, and by the pushes to standbys: the 4-thread worker's event loop used 12% of a core.
 - When the drained workers returned, the planner gave one of them five decode layers in four cutovers, for a predicted gain of 44%. That minute
@@ -82,3 +82,24 @@ In a simulation of four pipelines, a new leader declared a throttled node recove
 then paused for up to 3.3 s, and the long average needed 18 s to take the layers back. The stored state had the healthy
 probe's total, but the new leader took the worker's newest probe, a throttled one, as its reference. It now scales that
 reference to the stored total.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Uneven workers
+
+The 1.7B model in BF16 on workers with 4, 1 and 1 threads, each on reserved cores. One window of 20 s for each figure.
+
+```sh
+python -m benchmarks.uneven_threads bf16 --window-s 20 --cores 26 27 28 29 30 31
+```
+
+| Streams | All three, tokens per second | 4 + 1 threads | 4 threads | All three over the best (goal: 95%) |
+| --- | --- | --- | --- | --- |
+| 1 | 18.0 | 16.1 | 17.2 | 100% |
+| 16 | 101.5 | 91.8 | 112.4 | **90%** |
+| 64 | 128.5 | 106.2 | 115.9 | 100% |
+
+At 16 streams, all three configurations have the same decode route. Under a constant 16 streams, all three workers
+settle at 112 to 122 tokens per second, with **one** move after the first minute (goal: none).

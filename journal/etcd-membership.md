@@ -128,3 +128,25 @@ unsynced writes. The tests kill and freeze processes.
 
 Several statements above were wrong or are superseded: see bugs/recovered-member-acknowledges-alone.md,
 bugs/stale-log-wins-recovery.md, bugs/damaged-etcd-database.md and bugs/first-coordinator-old-image.md.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Measured times
+
+`python -m tests.coordinator.measure_failover 5` runs three coordinators with etcd 3.4.23 on loopback,
+under continuous writes. These times are from four cores of a machine that other programs also
+used. They measure the store alone; a stream's pause adds the new leader's takeover.
+
+| Fault | Time until | Median | Maximum |
+| --- | --- | --- | --- |
+| The etcd leader and its coordinator are killed | a lease renewal succeeds | 0.64 s | 0.85 s |
+| | a commit succeeds | 0.65 s | 0.67 s |
+| | the dead coordinator's lease ends | 4.19 s | 4.37 s |
+| Both are frozen | a lease renewal succeeds | 1.03 s | 1.04 s |
+| | a commit succeeds | 0.65 s | 1.23 s |
+| | the frozen coordinator's lease ends | 4.24 s | 4.58 s |
+| One restarts | it votes | 4.27 s | 9.02 s |
+| All are killed and restart | 20 commits succeed | 11.50 s | 13.96 s |
+| | all three vote | 16.12 s | 20.67 s |

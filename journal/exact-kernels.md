@@ -146,3 +146,33 @@ The CPU library of the conda-forge build contains no AVX instructions, so the na
 meaningful baseline. On this processor, at a batch of 64, the default input type is slower than that
 build, and bfloat16 inputs are faster. The runs are too few and too noisy for precise ratios.
 `benchmarks/llama_throughput.py URL` applies such a load to any OpenAI-compatible server.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Arithmetic
+
+Activations and sums are float32. The cache has 16 bits a value, and saturates at ±65,504. It is float16, except with `--quantize int4` or `--input-type BF16`.
+Those have integers, whose attention is about twice as fast on long prompts. Their scales add 1.6% to the cache of a 70B model, and 3% to that of SmolLM2-1.7B.
+The forward pass and its primitives are a C library in `models/llama/native/`.
+
+| Primitive | Fixed order |
+| --- | --- |
+| Matrix multiplication | One chain of fused multiply-adds (FMA) per output. Threads divide outputs, never a sum. |
+| The same with quantized weights | Inputs are rounded to 8 bits in blocks of 32, or of 128 with Q4_8. A block's dot product is an exact integer, and one FMA chain adds the blocks. |
+| Experts | Their outputs are added to the residual stream in ascending expert index. |
+| Normalization, attention scores, softmax | 16 partial sums, folded in half four times. |
+| Attention | Reads every key and value from the cache, with one softmax over the whole context. |
+| Attention on integers | Scores are exact. So is the weighted sum of each span of 64 keys, which starts at a multiple of 64. Spans are added in ascending position. |
+| exp, sin, cos | Polynomials, independent of the system's libm. RoPE frequencies are in the manifest. |
+
+The manifest holds the digest of a fixed computation through every primitive and the sampler, which each
+worker must reproduce. A worker selects the first of `avx512_bf16`, `avx512`, `avx2_vnni`, `avx2`, `neon`
+and `portable` that its processor supports. `LAYERPOOL_INSTRUCTION_SET` forces one. `portable` is too
+slow for service on x86-64.
+
+Decode jobs preempt a prompt chunk between the tasks of a primitive, about every 3 ms. A task computes whole
+outputs, so preemption does not change the bits. For chunks of 64 and 256 tokens in a layer of the 1.7B model, the
+callbacks cost at most 1% on one thread of an AMD EPYC. On two threads they cost 1% to 4%, and 14% at the end of the
+context (`python benchmarks/llama_preemption.py bf16 --threads 2`).

@@ -62,3 +62,33 @@ It was excluded four times, and each return moved 10 to 19 layers. [silent-worke
 
 One cut link keeps one of its ends excluded, although an order in which they are not adjacent could use both.
 If the pipeline needs both, see [bugs/cut-link-stops-pool.md](bugs/cut-link-stops-pool.md).
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Excluded workers
+
+Workers test connections to each other: when a microbatch has made no progress for 0.5 s, and one
+random pair every 2 s. An excluded worker computes nothing, but keeps its copies.
+
+| Evidence | Excluded | Returns |
+| --- | --- | --- |
+| Connections fail | The worker that fails with the largest share of its peers; of one cut link, one end | When the connections work |
+| It freezes or drops its connection again within a minute | That worker, once its layers have moved | After 10 s without a failure; each repetition doubles that, up to 120 s |
+| Its `cpu_fraction` makes it sleep for over 3 s at a time, and the others can hold the model | That worker, once its layers have moved | As after freezes, once that sleep has ended |
+| Two memory faults within 24 hours; one that changes several layers counts once | That worker, even if the pool then stops | 10 s after the worker restarts, or after the first fault is 24 hours old |
+| Microbatches stall there twice in 15 s, although its connections work | That worker | As after freezes |
+
+A full link is no failure. A microbatch whose packets Linux reports as acknowledged counts as stalled only after 30 s, and on other systems after 6 s.
+While a worker's link is over 70% full, a failed test excludes it only once a stall has lasted 4 s. Late heartbeats do not time out while its microbatches arrive. A worker whose computation has not ended
+after 120 s is `unreachable`, like a frozen one, until it ends.
+
+If the others cannot hold the model without a worker whose connections fail, the leader looks for an order of stages
+that avoids the failed links, and tests its hops. If they work, that worker returns, and the unneeded workers that it
+cannot reach are excluded instead. If both ends of a cut link are needed, other workers compute stages between them.
+That moves layers, may replay the cache, and needs a coordinator or an origin with all weights.
+
+Exclusions for freezes, sleeps and stalls end early if the pipeline would otherwise stop, or replay a cache that the worker holds.
+`failure_count` and `explanation` in `/admin/status` show them. The `explanation` of an `unreachable` worker also says
+whether its host still acknowledges packets.

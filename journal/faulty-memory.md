@@ -92,3 +92,22 @@ Cache entries have no checksum. Attention reads all of them for each token, so t
 ## Other costs
 
 The tiles with and without a checksum are separate code. Compiling the five x86-64 variants took 111 s of CPU time instead of 81 s, in one run on a busy machine.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Cost of the weight checksums
+
+The kernels check every weight that they read. This is the change in time, in percent, against 0.4.0, which has no
+checksums and with which the table above was measured. Each cell has the median and range of three runs of `benchmarks/llama_kernels.py`'s workloads,
+with both versions alternating on one shared Zen 5 core. The quantized AVX2 kernels also spill fewer registers than in 0.4.0.
+
+| Weights | 360M: 1 stream | 4 | 6 | 16 | Prefill of 128 | 1.7B: 1 stream | 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| BF16, `avx512_bf16` | +2 (+1 to +3) | +2 (+1 to +5) | +1 (0 to +4) | +1 (-1 to +1) | +3 (-1 to +4) | +3 (+2 to +5) | +1 (0 to +1) |
+| BF16, `avx2` | +6 (+4 to +8) | +3 (+2 to +4) | +7 (+7 to +8) | +1 (-1 to +3) | +1 (0 to +1) | +2 (+1 to +2) | +1 (0 to +1) |
+| int8, `avx512_bf16` | +7 (+6 to +9) | -3 (-6 to -2) | -1 (-1 to +2) | +2 (0 to +4) | -2 (-2 to -1) | +4 (0 to +6) | 0 (-1 to 0) |
+| int8, `avx2` | -3 (-4 to +4) | +1 (+1 to +1) | 0 (-1 to +2) | -3 (-3 to -2) | -5 (-5 to -3) | -2 (-3 to 0) | -1 (-3 to 0) |
+| int4, `avx512_bf16` | +4 (+3 to +8) | +4 (-2 to +4) | +4 (+3 to +5) | +3 (+2 to +4) | +1 (-1 to +1) | 0 (-1 to +2) | 0 (-3 to +1) |
+| int4, `avx2` | -1 (-1 to +5) | -4 (-4 to -2) | -3 (-4 to -2) | -6 (-8 to -5) | -9 (-10 to -7) | -3 (-4 to -2) | -3 (-3 to -2) |

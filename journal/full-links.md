@@ -125,3 +125,34 @@ With that fixed, one real run of those three workers on an overloaded host had a
 
 Simulated, one run each, with adaptive copies ([copy-rate.md](copy-rate.md)) but before the shedding above: `slow-ports.toml` kept 76% after the event, with a pause of 5.4 s. `unlabelled-switches.toml` reached 99% of a ceiling that ignores links, with a
 longest pause of 2.2 s and uplinks at 16 to 45%.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Slow ports
+
+A port is slow below a quarter of the pipeline's typical rate. Pushes slow down with the tokens, so a limit on their rate alone would not free it.
+
+| Traffic | Behind a slow port |
+| --- | --- |
+| Standbys | While the planner moves layers away from an owner, it keeps none current that the target plan does not need. It also stops following a layer at the cutover that moves it away. |
+| Pushes to its own layers | A quarter of the port meanwhile |
+| Gaps, at either end | Filled like an urgent copy, unless a microbatch waits for them |
+| Copies | From another source if there is one. While its layers move away, all but the first get 20%. |
+| Probes | Other workers use other peers |
+
+### The rate of a port
+
+Each worker estimates the rate of its own port, which the planner and the limits above use. Any download and any traffic prove a
+lower bound, so one fast peer confirms an estimate, and a slow peer or a full uplink does not lower it. All peers but one are on the worker's switch, if it is known.
+
+| Measurement | When | Effect |
+| --- | --- | --- |
+| Probe | Every 6 s; every second until there are three; once a minute while idle or throttled | Times downloads of about 6 ms from a random peer. The best of the last three counts. Below half of the estimate, two more peers are probed, and the best of them replaces all three. While traffic takes 70% of the estimate, one download looks for a higher rate instead. |
+| Port test | Every 3 minutes under load; after 12 s if the last one raised the estimate by 30%, or the probes fell by as much | Fills the port for 0.5 s from two peers. The estimate is at least the rate of all that arrived, until a probe or a check finds a slowdown. |
+| Check | At both ends of a late frame, at most once a second; not while traffic keeps taking half of the estimate | Repeats that download with up to five peers. If none delivers it in three times its duration within about 0.5 s, the estimate falls to the rate of the port's traffic. |
+| Traffic | Every 2 s | The estimate is at least the mean rate of the last 6 s. |
+
+A microbatch is late if it takes 0.1 s longer than three times its transmission, or if ten in a row take 15 ms longer. A push is late after 0.6 s.
+The estimate of a port that slows down under load falls within about 2 s, and rises again with the next probe.

@@ -33,3 +33,18 @@ shared machine differ by 30%, so each gain below is from two trees that ran at o
 - On a real coordinator that leads, runs the ledger and has a gateway (`many_workers.py`: 16 workers, 500 streams, etcd, 690 tokens/s, 0.41 cores), the leader's
   ticks took 26% and its workers' messages 21%. The ledger took about 8% and the etcd client about 12%. The other coordinators took 0.14 cores each, much of it
   requests at fixed rates: lease renewals, watch verifications and the members' polls. The etcd client was not changed.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Throughput
+
+One gateway process streams 10,000 tokens/s to 5,000 connections of 50 keys with 0.7 to 0.8 of a core. The 5,000
+requests (1,000 prompt tokens each, SQLite) are admitted 11 to 12 s after the client's start, with 8 to 9 s of the gateway's CPU time. The bundled
+client needs 0.6 to 1.0 of a core to read them. These are three runs of the command below on two cores of a busy AMD EPYC virtual machine, over plain HTTP on loopback. The pool
+behind the gateway is fake, so a leader's work in the same process comes on top.
+
+```
+.venv/bin/python -m tests.gateway.measure_throughput 5000 10000
+```

@@ -75,3 +75,26 @@ That pool was stopped, and started again an hour after its burst. The default ra
 - The thresholds are fixed. A pool whose usual first token takes over 10 s has one long slow period for each working day.
 - Rows have no checksum.
 - A coordinator that was removed for good stays "down" until its last run is evicted.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The history
+
+`history.v1.sqlite` has three tables. A **run** is a period in which one coordinator recorded every second; a start, a freeze, a clock jump
+or a write error begins another. Only that process changes a run's rows, and gives each change a higher `sequence`. So a coordinator
+asks the others for the rows above its `sequence` of each run, and the copies never conflict. Times are Unix seconds.
+
+| Table | Row | Kept |
+| --- | --- | --- |
+| `runs` | `run_id`, `coordinator`, `start_reason`, `start_s`, `end_s`, and the `sequence` up to which this copy is complete | While it has samples |
+| `samples` | One run's counts, sums and `max_` values for `resolution_s` from `start_s`; the columns are `Measures` in `protocol/history.py` | 2 hours at 1 s; 7 days at 10, 60 and 600 s |
+| `events` | `kind`, `subject`, `detail`, `value`, `start_s` and `end_s`, which is infinite for one that lasts to the end of its run | 7 days, and the newest 30,000 of each kind |
+
+| Fault | Effect |
+| --- | --- |
+| A crash | Loses at most the last 5 s, unless another coordinator has them. A power loss can lose some minutes. |
+| A wrong clock | Erases nothing at once: a sample is deleted only when its resolution has more than its period, and only if it is further than that from the present. |
+| A damaged file | Its readable rows move to a new file, and the other coordinators supply the rest. Rows have no checksum, so a changed number goes unnoticed. |
+| A disk with under 50 MB free, or one that fails or hangs | Nothing is recorded, and the pool serves. The log and the History view name the error. |

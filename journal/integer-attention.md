@@ -83,3 +83,28 @@ AVX2's tile issues 74 vector operations for 32 multiplications, against 64 in th
 
 The portable kernels took 96 s of 165 s of CPU time without debug information, since every tile inlined an emulated FMA. With that and three other operations out of line they take 14 s.
 With `-g0` and one compiler for each source, `pip install` takes 54 s on two busy cores, instead of about three minutes. The portable kernels also took 0.3 to 0.8 times their former time on x86-64, in two noisy rounds.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Against OpenVINO GenAI
+
+A pool of one worker over HTTP, divided by OpenVINO GenAI 2026.5.1 without HTTP. Each has two threads on the same two virtual Zen 5 cores, which the coordinator shares.
+The load average was 30 to 50 on 32 cores, with no steal time. A cell has the median and the range of three alternated runs. Values in bold miss their goal.
+
+```sh
+python benchmarks/llama_openvino.py DIRECTORY --cores 28-29 --other-cores 28-29   # also with --avx2
+```
+
+| | Prompt of 512 | Prompt of 4,096 | 1 stream | 16 streams |
+| --- | --- | --- | --- | --- |
+| SmolLM2-1.7B in `int4`, tokens per second | 249 | 173 | 35 | 180 |
+| Over OpenVINO's defaults (goal for prompts: 1.5) | 2.06 (1.90 to 2.07) | 1.87 (1.73 to 2.07) | 3.3 (2.3 to 10) | 2.1 (2.1 to 2.2) |
+| Over OpenVINO with inputs in groups of 128 | **1.38** (1.31 to 1.64) | **1.32** (1.25 to 1.46) | 2.4 (1.7 to 7.9) | 1.6 (1.5 to 1.7) |
+| SmolLM2-360M with `--input-type BF16`, tokens per second | 730 | 523 | | |
+| Over OpenVINO (goal: 1) | **0.98** (0.88 to 1.10) | 1.12 (1.09 to 1.15) | | |
+
+The pool's streams were measured with speculation, which the repetitive answers to random prompts favor, and which the command now turns off. Without a pool, one stream has 32 tokens/s and 16 have 157.
+With AVX2 forced, a float16 cache and a load average of 40 to 65, the prompt of 512 ran at 81 tokens/s. That was 2.45 (2.30 to 2.70) times OpenVINO with AVX2 and unrounded inputs, since rounded ones fail on this processor.
+OpenVINO's accuracy was not measured.

@@ -88,3 +88,24 @@ That was 1.30 of OpenVINO's defaults, and 0.95 of OpenVINO with inputs in groups
 - **With VNNI**, the dot products run near the peak. About a fifth of a 1.7B layer is outside the tiles: unpacking and outputs 9%, attention 4%, and SiLU, normalization and rounding 6%. Fusing SiLU into the multiplication is not built.
 - **Long prompts and BF16** are limited by attention in float32, which takes 60% of a 1.7B layer at position 3,840 and reaches about 40% of the FMA peak. Narrower arithmetic would be less accurate, and slow to reproduce on AVX2. (That was [wrong](integer-attention.md).)
 - The pool reaches 0.83 to 0.94 of the bare backend on prompts. Its coordinator shared the cores here; the rest was not traced.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Against the roofline
+
+One layer of a 70B model with 256 prompt tokens, as a share of the same core's peak rate of 8-bit multiplications: the median and the range of five alternated rounds. The goal for Q4_8 is 75%.
+
+```sh
+LAYERPOOL_INSTRUCTION_SET=avx2 python benchmarks/llama_layer.py llama-70b Q4_K Q4_8 --tokens 256
+```
+
+| | AVX-512 VNNI | AVX2 VNNI | AVX2 |
+| --- | --- | --- | --- |
+| Q4_8, of `--quantize int4`, at a load average of 45 | 75% (71 to 75) | 82% (81 to 85) | **70%** (63 to 73) |
+| The same at a load average of 70 | **66%** (63 to 68) | **72%** (67 to 72) | **64%** (41 to 72) |
+| Q4_K, of GGUF files and earlier imports, at 70 | 52% (47 to 53) | 51% (45 to 54) | 48% (35 to 54) |
+| Q4_8, milliseconds for 1, 2, 4 and 8 tokens | 20, 22, 26, 29 | 18, 21, 28, 55 | 26, 27, 36, 64 |
+
+One core with AVX2 is bound by arithmetic from 4 tokens on. Where several cores share the memory's bandwidth, further tokens cost relatively less.

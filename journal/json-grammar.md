@@ -49,3 +49,61 @@ The price, with SmolLM2's vocabulary, over three alternated runs on a shared mac
 | A matcher for four properties | 0.1 ms or less, a copy | 2.2 to 3.4 ms |
 | Mean mask, four properties | 0.02 to 0.05 ms, 333 bytes | 0.06 to 0.12 ms, 586 bytes |
 | Mean mask, `pattern` with `maxLength` | 0.35 to 0.62 ms | 0.49 to 0.81 ms |
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Supported schemas
+
+Schemas are read as draft 2020-12, whatever `$schema` says. The older forms of tuples, `exclusiveMinimum` and
+`dependencies` work too. Patterns are ECMA-262's, and numbers are compared without rounding.
+
+| Keywords | Enforced by |
+| --- | --- |
+| Types, `properties`, `required`, `additionalProperties`, `patternProperties`, `propertyNames`, `items`, `prefixItems`, `enum`, `const`, `anyOf`, `allOf`, `pattern`, all bounds, and `$ref` within the schema, also recursive | The grammar |
+| The formats `date`, `date-time`, `time`, `duration`, `email`, `hostname`, `ipv4`, `ipv6`, `uri` and `uuid`. Any other is an annotation. | The grammar; the lengths in `email` and `hostname` by validation |
+| `oneOf`, `not`, `if`, `dependentRequired`, `dependentSchemas`, `unevaluatedProperties` | The grammar where they reduce to the first row and the schema has up to 4 conditions and dependencies, otherwise validation |
+| `multipleOf` | The grammar for up to 9 characters with up to 4 significant digits, which must not exceed 1024 with a bound other than 0; otherwise validation |
+| A count in a pattern that can match a text in several ways, as in `^(\S+\s*){1,200}$` | The grammar while the product of the nested counts is at most 1,000, otherwise validation |
+| `uniqueItems` | The grammar for an `enum` of up to 55 values, otherwise validation |
+| `contains`, overlapping `patternProperties`, lookarounds, word boundaries and backreferences | Validation |
+| No repeated key, in any spelling | The grammar for up to 55 declared keys of an object, otherwise validation |
+
+| Error | Cause |
+| --- | --- |
+| 400 `unsupported_schema` | An invalid schema, one without an instance, or one that takes over 1 s of CPU time to compile. The message names the function and the location. |
+| 400 `schema_too_large` | Over 64 KiB of schemas in one request, without annotations; over 32 levels of JSON nesting; a pattern of over 1,024 characters; a number with over 400 fractional digits; or distinct `$ref` values whose nesting levels add up to over 600 |
+| 503 `pool_unavailable` | The process that checks a new schema was killed or suspended twice in a row. Repeat the request. |
+| `generation_failed`, after the 200 | A finished value is invalid, has over 127 levels, or takes over 2 s of CPU time to validate; no token can continue the answer; or one token's mask exceeds the limits of [llguidance](https://github.com/guidance-ai/llguidance) |
+
+### Spelling
+
+| Part | Allowed |
+| --- | --- |
+| Whitespace around `,` and brackets, and after `:` | 20 spaces or tabs, or up to 3 line breaks and an indentation of 96 |
+| Other whitespace | 20 characters before `:`, and 8 before and after the answer |
+| Strings and keys | Every escape of every character, also under `pattern` and `enum`, but no unpaired surrogate |
+| Numbers | Exponents of up to 3 digits. With a bound or an `enum`, one digit from 1 to 9 precedes the point, as in `1.5e3`. With `multipleOf`, an exponent follows only a single digit, as in `5e-1`. |
+| Integers | Also `5.0` and `5e3`, up to 15 digits, but not `1.5e3`. Up to `1e308` unless a bound has over 15 digits. |
+| Order of keys | Any. Required keys after an object's 55th may have to keep the schema's order. |
+| Keys that the schema does not declare | Up to 4 while a required key is absent, then any number. `"additionalProperties": false` excludes them. |
+
+If the schema masks the model's most probable token, and the next character must be printable ASCII that needs no escape,
+that character is written as itself. A small model would otherwise spell unexpected keys as in `\u0061`, until
+`max_tokens`. This excludes no value.
+
+### Cost
+
+For SmolLM2's 49,152 tokens, on one core of a shared AMD EPYC machine:
+
+| Step | Where | Time |
+| --- | --- | --- |
+| Index the vocabulary, at a process's first schema | The gateway, where it delays other streams, and the sampler process | 0.2 s |
+| Check a new schema's compile time | A child process of the coordinator | 0.2 to 0.3 s |
+| Compile a schema of four properties, for each choice | The sampler process | 3 ms |
+| Validate a finished value | A child process, which starts at the first value | 0.7 ms; 0.2 s for the first |
+| Compute a token's mask | The leader's sampler process | 0.06 to 0.12 ms on average, 0.6 ms at most; 0.8 ms on average with both `pattern` and `maxLength`; up to 0.4 s with a count that can match in several ways |
+
+That schema's masks add 600 bytes to a token on each hop, on average. A request without a schema, a penalty or another
+optional sampling parameter does none of this.

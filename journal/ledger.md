@@ -107,3 +107,35 @@ A timeout of 70 s ended five of the six runs after their last figure.
 | The ledger (1c2608d) | 9.1 to 14.7 s | 10,000 tokens/s | 0.74 to 0.90 | 34 to 60 ms |
 
 `gateway/keys` and `gateway/requests` went from 5,170 lines to about 2,100; `ledger/` and its messages add about 2,200.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The request ledger
+
+The longest-running coordinator claims `control/ledger` under its lease, and runs `RequestLedger`, which does no I/O. Gateways keep
+nothing durable. They send the ledger commands and reports, and it answers with updates once the store has the new state.
+
+| Invariant | Mechanism |
+| --- | --- |
+| Sent ≤ committed ≤ granted, and a grant is stored before it is used | The leader detaches a sequence at its grant. One exception keeps a full disk from stopping streams. |
+| Used + reserved ≤ the daily limit | `Accounts` charges a request in the commit that stores its state. |
+| No request outlives its gateway with a reservation or work, unless its id was sent | Such a request gets its first grant only after the gateway's report of the status line. Without that it becomes `closed`. |
+| A request has one phase, and a final one is set once | `ledger/requests.py` has the transitions. The final phase fixes the length and `cached_tokens`. |
+| The store has a prefix of the ledger's writes | Each commit replaces `ledger/head` on condition of its revision, which also fences an earlier ledger. |
+| Values are bounded | Records are stored in parts of 64 KiB. An output grows by immutable chunks; only a short tail is rewritten. |
+
+| Phase | Holds | Left by |
+| --- | --- | --- |
+| `running` | A slot, a reservation, and grants; a queue slot until its first token | Its end, a closed connection, a lost gateway, a lowered limit |
+| `waiting` | Its reservation | A free slot |
+| `interrupted` | Its reservation | A resume, a release, expiry |
+| `closed` | Nothing | A resume, expiry |
+| `completed`, `cancelled`, `failed` | Nothing | Expiry or deletion |
+| `deleted` | Its grants, until their gateways have reported | The removal of its keys |
+
+A new ledger loads only the requests that hold something, and reads the others on demand. Meanwhile streams continue within their
+grants, and calls wait for up to 20 s. Each gateway then repeats its reports and calls; both are idempotent. The ledger assigns each
+background request to one connected gateway, and others stream its stored tokens. Before a 429, it collects every gateway's pending
+reports, so that nothing that a client has seen end causes one.

@@ -61,3 +61,25 @@ The end-of-turn token is the control token that the template writes directly aft
 
 Whitespace commits to the status 200. An error after that cuts the connection, because the SDK would return a
 complete error body as an answer whose `choices` is `None`.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Where a checkpoint's tokenizer settings come from
+
+| Setting | Source |
+| --- | --- |
+| End of an answer | `eos_token_id` of `config.json` and `generation_config.json` (for Llama and Mistral, 2 if neither has it); `eos_token` and `eot_token` of `tokenizer_config.json` and `special_tokens_map.json`; the token that the template writes after an assistant's turn; the special tokens `<\|end_of_text\|>`, `<\|endoftext\|>`, `<\|eom_id\|>` and `<\|eot_id\|>`; `stop_strings` of `generation_config.json` |
+| Chat template | `chat_template.jinja`, or else `tokenizer_config.json`. It may use `{% generation %}` and `strftime_now`. If it refuses an empty answer in a history, that message is omitted. |
+| Template for requests with tools | `additional_chat_templates/tool_use.jinja`, the template named `tool_use` in `tokenizer_config.json` or in a GGUF file, or else the chat template |
+| The template's special tokens | `tokenizer_config.json`. If that has no `added_tokens_decoder`, `special_tokens_map.json` has priority. An absent one has the default of `LlamaTokenizer`, `GPT2Tokenizer` or `Qwen2Tokenizer`, if that is the class. |
+| `split_special_tokens` | The text of special tokens is plain text, also in the template. |
+| Normalizer and word boundaries | `tokenizer.json`, even where transformers 5 substitutes those of `GPT2Tokenizer` or `Qwen2Tokenizer` |
+| Added tokens | `tokenizer.json`, then `added_tokens_decoder` and the named tokens of `tokenizer_config.json`. An id on which the two disagree is refused. Without `added_tokens_decoder`, also `added_tokens.json` and `special_tokens_map.json`. |
+| Spaces before text | `tokenizer.json`, or `legacy` and `add_prefix_space` of `tokenizer_config.json` where transformers 5 applies them: with the classes `LlamaTokenizer`, `GPT2Tokenizer` and `Qwen2Tokenizer`, except for Mistral and Mixtral |
+| Context length | `max_position_embeddings`, or YaRN's `factor` times `original_max_position_embeddings` if that is more. Less with the coordinator's `--max-context-tokens`. A pool serves once it holds the cache of 2,048 tokens; a prompt that exceeds its memory is refused with both numbers. |
+
+A GGUF file gives the prompt ids and the end tokens of its safetensors checkpoint, as far as it records them. It does not
+record whether a SentencePiece tokenizer adds a space after each special token, so none is added; for one that does (`legacy`
+in transformers), pass `--tokenizer`. If the file omits the model's sliding window, pass that as `--max-context-tokens`.

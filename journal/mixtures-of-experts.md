@@ -41,3 +41,32 @@ With two distant sizes it is a chord, which underestimates the sizes between the
 ## Not built
 
 Dense layers among the sparse ones, shared experts, and a layer's experts on several workers.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Mixtures of experts
+
+| Item | Behavior |
+| --- | --- |
+| Placement | A layer has all of its experts, so one worker must hold the whole layer: 1.4 GB of Qwen3-235B-A22B in `int4`. |
+| Reads | A microbatch reads only the experts that its tokens select, and each once. An expert with more tokens than fit a buffer of 24 MB is read again for the rest. |
+| Checks | The kernels check the experts that they read. The background check covers the others. |
+| Router | Never quantized, and its inputs are float32. Equal probabilities select the lower index. |
+| Cost | It is concave in the token count. The speed probe times the reading of experts apart, and the planner and the scheduler use a line through the microbatch sizes in use. |
+
+**No mixture of experts has run with real weights**, so the accuracy of its quantized imports is unknown. These are the milliseconds of one layer of
+Qwen3-235B-A22B's shape, which has 94, with random weights and evenly selected experts. One shared Zen 5 core, CPU time, medians of three to five rounds:
+
+```sh
+python benchmarks/llama_layer.py qwen3-235b-a22b Q4_8 Q8_0 --decode --tokens 1 4 16 64 256
+```
+
+| Tokens | 1 | 4 | 16 | 64 | 256 |
+| --- | --- | --- | --- | --- | --- |
+| Expected experts of 128 | 8 | 29 | 82 | 126 | 128 |
+| `int4`, AVX-512 VNNI, two runs | 4.6, 7.2 | 12, 20 | 39, 57 | 78, 110 | 247, 269 |
+| `int4`, AVX2, two runs | 6.7, 8.9 | 22, 27 | 67, 87 | 166, 259 | 571, 897 |
+| `int8`, AVX-512 VNNI | 9.2 | 26 | 73 | 194 | 458 |
+| `int8`, AVX2 | 10 | 30 | 98 | 271 | 1,570 |

@@ -51,3 +51,23 @@ These runs include concurrent changes to link estimates and copies.
 The higher price did not help the simulated run: seven layers had their only warm copies on the three slowed desktops, and took minutes to leave them.
 The real run had left one layer on each slowed desktop for up to 30 s, which the higher price is meant to prevent. That effect was not measured.
 A replay of such layers might end sooner than their copies, at the cost of a long pause. It was not tried.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The network
+
+Each node has a port, and the nodes with one `switch` label share an uplink. Both are links in the prediction. The pool
+plans for 70% of a port and 80% of an uplink, whose rate it assumes to be that of a typical port. A node without a label is at the network's core.
+The typical port's rate is the lower of its last measurement and its average over a minute.
+
+| Case | The planner |
+| --- | --- |
+| Several switches | Gives each switch one range of layers on both routes. Other crossings cost a price that grows with the uplink's load. |
+| A standby | Stays on its owner's switch. It crosses if that switch has no room and the uplink has. |
+| `failure_domain` names the switch | Puts standbys on another switch while the uplink stays under half of its share, the last layers first. A busy pool then protects only some layers against the loss of a switch. |
+| A port under 30% of the typical rate | Uses the node only if its computation gains more than its port loses. Each layer behind a full port also costs 6%, because its standbys soon fall behind. |
+| A port slows down | Moves the node's layers to their standbys at once. If a layer's standbys have slow ports too, its cache must cross one of them. |
+
+A node whose port cannot carry a decode stage gets a standby only if it owns no layer and no other node has room.

@@ -122,3 +122,23 @@ Two cases are far from their goals:
 - With `--standby-mode off`, render stays at **60%**: the throttled desktop is the only source of its caches.
 - If every holder of twelve layers is lost at peak load, half of the streams resume after **259 s**, and 9% not within **555 s**
   (goals: 80 s and 260 s). [journal/routes.md](routes.md#a-replay) has the causes.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The score
+
+A plan's score is its predicted throughput at the measured load: the recent peak of the streams, and the prompt tokens per
+generated token. The prediction counts each node's time on both routes, each link, the latency of each stage, and the waits
+between several decode stages of one node. Each second of a chunk's way through the prompt route counts as 3 ms of the token gap. At light load
+that selects short routes over the fastest nodes. Prices lower the score:
+
+| Price | For |
+| --- | --- |
+| Delay | Transfers of 50 s halve a plan's gain, or 20 s while a node with a throttle or a full port decodes. A quick plan thus comes before the best one. |
+| Moves and copies | Each layer that changes owner, most of all to a throttled node, and each second of transfers. A transfer in progress has a credit, so that a new target keeps it. |
+| Memory | Cache that does not fit, second copies that do not fit or must move, and too little room for a failover's weights or the standbys' traffic |
+| Leaving nodes | Each layer on a drained or paused node, and each second until its new owner is ready: 0.3% at the node's timeout, and far less before |
+
+While a throttled node decodes, a few streams share one microbatch if that is faster: it uses less of the node's CPU quota, and waits for no other microbatch.

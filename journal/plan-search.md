@@ -136,3 +136,46 @@ Selecting the best of four first plans by their real failovers would gain about 
 - **Slow decode owners.** In the real run at real size, a cutover gave a desktop of speed 0.25 a fourth decode layer for a predicted 6%, and the rate fell by 7%.
 - **Short prompts** count as load for the prompt route, although they never take it.
 - **Constants.** The planner now has 50 parameters and about 100 module constants.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Searches and cutovers
+
+The search is simulated annealing. A move assigns a few adjacent layers to another node, or shifts a range of boundaries by one
+layer. Some moves change both routes. It runs after each event, and then at growing intervals. An error in it is logged, and the running plan stays.
+A search starts from the best of these plans:
+
+- The running plan and the last target.
+- The last target with prompt layers moved from the busiest nodes to the least busy, such as a joiner.
+- One stage for each node and route. A node that is new on a route goes where the fewest bytes must move.
+
+The leader first searches for a **step**, which needs no transfer, and then for a **target**. The workers fetch the target's
+holdings, first those that relieve a busy node most for each missing byte. The end of a transfer starts a search for a further step, which must gain 0.3% if its moves are the target's.
+A pending target is replaced only by one that gains the full margin over it.
+
+A node is throttled once its jobs have lost 0.55 s. Where the typical node has had long stalls in the last two minutes, as with steal time,
+the threshold is three times such a stall.
+
+| Mode | The running plan | The planner |
+| --- | --- | --- |
+| `FIXED` | Is valid, and rebalancing is off | Only places standbys |
+| `BALANCING` | Is valid | Keeps it unless another gains a margin, which grows with the noise of the speeds. A target's transfers go first if it gains 2.5%. It is urgent if it gains 8%, or 4% while a node with a throttle or a full port decodes. |
+| `VACATING` | Uses a node that can leave, or lacks memory for the cache | Copies at full rate. It accepts any plan without the node 70 s after a drain, 8 s after a pause, or once no transfer has advanced for 12 s. A drained node keeps second copies until they are replaced, for up to 100 s. |
+| `RECOVERING` | Cannot run | Selects the plan that is ready soonest, and improves it afterwards |
+
+A target may be a **shift**: a full node gets a layer once one of its own has moved on. It may pass four full nodes in a row, and each of its
+steps may lose throughput until the next. Full nodes that would have to exchange layers in a cycle keep them.
+
+A drained node computes until better owners than its standbys are ready. A drain ends within 70 s plus the time of its transfers, whatever that costs in throughput.
+
+For 5 s after an enrolling desktop has changed the first plan, the workers fetch only its layers, and no standbys.
+An idle pool also stores each layer on a node that has no cache of the layers near it, for a replay.
+
+A desktop that joins with an empty disk needs at least 15 s for each layer of the 140 GB model, and twice that with its cache.
+
+| Option | Effect |
+| --- | --- |
+| `--standby-mode weights` | Each layer has one owner for both routes; standbys hold weights only |
+| `--standby-mode off` | The same without standbys |

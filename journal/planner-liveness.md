@@ -53,3 +53,38 @@ A simulated drain of the fastest of four nodes takes 55 s with disks of 500 MB/s
   A first plan is now revised only for a gain, which changed little, and its standbys wait 5 s after a revision. With a node every 0.3 s, 194 holdings
   are assigned instead of 275 to 292, and the first plan runs 2% later. With one every 20 s the count hardly falls, and the plan is 5 to 8% later: early
   standbys are often a later target's layers. A wait of 30 s assigned 225 to 233 there, and was 6 to 14% later.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### When memory is full
+
+The model fits if any assignment of layers to nodes has room for the weights and the cache. The test is exact for ten distinct
+layer sizes, or for two frequent sizes and the end layers. With more, it rounds the closest sizes up.
+
+A planned move leaves room for the peak of the running streams' cache, if all grow to `max_tokens` and free their entries when they end.
+A stream's expected growth is the share of `max_tokens` that recent streams with a similar limit have used, or its output so far if that is more.
+A move that takes no layer from a leaving node can be undone, so it leaves room for at most that growth, and only for
+the next 120 s of it, or 8,192 tokens if that is more.
+
+A move off a node with a throttle or a full port needs no room for the reserve that an earlier peak has left.
+
+If no plan of all present nodes has room for the peak, the cache is overcommitted. The growth then counts up to 8,192 tokens in all,
+or 48 for each stream if that is more. A move off a leaving node also leaves room for the peak of the expected growth, or for
+as much cache as any plan holds. It does not wait for that if requests with `ignore_eos` alone are expected to exceed every plan.
+
+Every plan, and its second copies, leaves room for the expected growth of the next 20 s. While no request waits for memory, layers
+move for that at any cost in throughput. If layers return to a throttled node for their memory twice within 300 s, they stay there until no peak
+has needed that memory for twice that interval, or until a node joins, leaves, slows down or recovers.
+
+| Situation | What happens |
+| --- | --- |
+| The other nodes cannot hold a leaving node's layers | It keeps them. A drained node gets no others, even if the pool then refuses requests. |
+| An owner fails while a draining node has the only copy of its cache | That node takes over those layers, so that no stream replays, and its drain continues. |
+| They cannot hold the running streams' cache too | The node waits until enough streams have ended. A paused node, which stops in any case, waits for at most half of the time until then. |
+| A node without layers is drained | It leaves without waiting. Running streams that would have grown into its memory are preempted later. |
+| A node is about to leave | New requests get at most 90% of the cache that will remain. |
+| A drain is overdue, or the plan has no room for 2,048 tokens or for one waiting request | The move takes the memory of second copies and of new requests. Layers may first move between the other nodes. |
+| Such a move has had no memory for 12 s | New requests wait until the running streams have ended. The pipeline then stops, and its nodes exchange layers. Each layer's file must be on a coordinator, an origin or a worker's disk. A worker keeps a file that only workers have. |
+| No copy of a leaving node's cache has advanced for 3 s | Their links are tested. The layers move around a cut link, or else once the running streams have ended. |

@@ -77,3 +77,32 @@ Releasing the nodes of a dissolving pipeline as its streams end is not built.
 The pool of 120 was not simulated: it needs hours. One pipeline's share of it was, once: 17 desktops, of which 8 drain 30 s apart, with 40 layers at four times
 the cost and outputs of half the length. Its `work_ratio` was 1.17, and 1.01 after the last drain; the longest pause was 2.5 s. That leaves out the routing
 between pipelines, and pipelines that lose more than their share.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Several pipelines
+
+The planner divides a large pool into pipelines of about equal speed, within **zones**: each switch that can
+run a pipeline alone is one, and all other workers together are another. A fixed `pipeline_count` is divided among the zones, if it is enough for each.
+
+| Rule for each zone | Value |
+| --- | --- |
+| Pipelines | One for every 16 workers, with memory for 2.75 copies of its weights and cache; or for every 20, with memory for 2. A switch may lack 4 of these workers. |
+| Too many pipelines | Below 9 workers for each, or 75% of that memory. The slowest is dissolved. |
+| A worker joins | The slowest pipeline of its zone. In a zone of small switches, one that has workers of its switch. |
+| A worker serves in another zone | It hands its layers over and changes pipeline, together with at most a quarter of that pipeline. |
+
+A pipeline is added from workers that have its weights on their disks, once all pipelines have served for 20 s, and
+only at light load or if there are four pipelines already. Several zones split at once. An idle pool, a fixed `pipeline_count` and
+much too large pipelines do not wait for that. A pipeline gives up a worker only if the others hold its streams. After cut links have
+ended a pipeline, none is added for 2 minutes, doubling up to an hour.
+
+A pipeline that cannot spare a drained or paused worker is dissolved, if the pool as a whole can and another pipeline serves:
+its streams finish, and its workers then join the other pipelines. It also waits while it keeps the cache of a disconnected stream
+(`has_detached_streams` in its `load`). The streams of a failed pipeline continue on another one as soon as one serves.
+
+A pipeline that cannot spare a worker that keeps failing (`has_unreliable_owner` in its `load`) gets new requests only when the others
+have about 64 more, or cannot take them. It also takes the requests of a pipeline where some have waited for cache for 5 s
+(`is_cache_full`). Its running streams stay, and pause at each failure.

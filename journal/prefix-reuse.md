@@ -109,3 +109,40 @@ With the 135M model, turns 1, 10 and 11 took 1.91, 0.12 and 0.11 s, and 1.61, 1.
 - Workers took the number of cached sequences for their load, so retained extents made an idle worker look busy.
 - The planner derived the mean context from the cache size, which counts a shared block once. It now also gets the
   streams' lengths.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Shared prefixes
+
+A sequence's cache is a **prefix** of whole blocks that other sequences computed, followed by its own **extent**.
+Workers store and replicate each extent once, under its sequence's id, so a move or a failover carries a shared
+block once. Each row names its prefix, and the owner joins the block tables for that job.
+
+- `scheduler/prefixes.py` indexes blocks by a hash of the cache group and all tokens so far, once the decode route
+  has committed them. A request waits for a prefix that another one is computing, if that saves enough.
+- A finished extent is *pinned* as far as admitted sequences read it, and counts as cache in use. The rest is
+  *retained*: admission and the planner ignore it. The leader truncates or frees it, least recently used first, to
+  keep a reserve free. Retained blocks lengthen every copy of a layer, so their limit follows the hit ratio.
+- The higher the hit ratio, the more room the planner leaves for retained blocks, and the more it prefers a layer's prompt owner for
+  the second copy, so that a next turn pulls no prefix.
+- After a fence, a sequence whose prefix is incomplete in some layer is admitted again with what remains.
+- A new leader keeps the prefixes of running sequences, and frees the retained blocks.
+
+### First tokens with prefix reuse
+
+The 1.7B model in BF16 on three workers with one thread each, behind a system prompt of 1,300 tokens. One run, at a load average of 20 to 24.
+
+```sh
+MODEL_DIRECTORY=bf16 pytest -s tests/pool/measure_prefix_reuse.py -k True
+```
+
+| Case | First token |
+| --- | --- |
+| Turn 1 of a conversation | 16.3 s |
+| Turn 10 | 0.8 s |
+| Turn 11, right after the largest owner was killed | 0.7 s |
+| Thirty users at once without the system prompt: median, in three repetitions | 7.7 to 10.6 s |
+| The same behind the cached system prompt | 3.9 to 4.8 s |
+| The same behind a system prompt that is not cached yet | 19.3 to 20.4 s: 1.9 to **2.5** times as long (goal: 2) |

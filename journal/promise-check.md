@@ -566,3 +566,72 @@ two workers on two cores, with a small synthetic model.
 
 In the five seeds, 56 background responses got a status line. For 28 of them the kill came before the body, and 14 of those ran. That is the window that
 pending ids leave; the kills are aimed at it.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The check
+
+`tests/promises` records every status and chunk with a plain HTTP client, while it injects random
+faults into real processes. Up to four faults overlap. It exits with 1 if a rule is broken.
+
+```sh
+sudo .venv/bin/python -m tests.promises run runs/check --seed 1 --fault-count 200   # 20 minutes, 8 cores
+sudo .venv/bin/python -m tests.promises run runs/held --persistent --fault-count 20
+sudo .venv/bin/python -m tests.promises soak runs/soak --seed 201 --workers 5      # 30 minutes, 4 cores
+.venv/bin/python -m tests.promises record runs/site --cluster cluster.json --model MODEL --duration-s 300
+.venv/bin/python -m tests.promises.upgrade runs/upgrade --release RELEASE/bin/layerpool
+```
+
+| Command | Does |
+| --- | --- |
+| `run` | Starts a local pool. `--workers`, `--coordinators`, `--pipelines`, `--standby-mode`, `--cutover-mode` and `--model` shape it; `--kinds` selects faults. Without root there are no link faults, duplicate names or full disks. The seed fixes the faults and the requests; the targets depend on the pool's state. |
+| `run --persistent` | Holds one fault at a time for 20 s. |
+| `soak` | Injects faults for 30 minutes, and samples memory, file descriptors and disks. It kills only two workers and one coordinator, because a restart hides a leak. It shortens the retention of requests to 4 minutes. |
+| `record` | Loads a running pool, whose faults you cause. `cluster.json` needs `model`, `model_path`, `api_key`, `admin_key` and each coordinator's `url`. It finally fills the API key's share of the queue; pass the pool's `--max-waiting-requests` if that is not the default. |
+| `check` | Checks a saved `history.json` again. |
+| `upgrade` | Stops all nodes of an installed release at once under load, starts this one on its data, and restores its backup. Keys, drains and stored requests must be unchanged, and the usage exact. Releases up to 0.2.0 need `--stop-workers-first`, and may count tokens twice. |
+
+| Option | Effect |
+| --- | --- |
+| `--api-concurrency 0` | Omits the Responses API, requests without streaming, and the overload. |
+| `--no-accounting` | Omits the clients for exact usage, daily limits and deletions, which create up to 400 keys. |
+| `--conversation-concurrency`, `--schema-concurrency` | Add clients with reused prefixes, and with JSON schemas and penalties. |
+| `--burst-size 160 --max-waiting-requests 96` | Causes 429s during the faults. |
+| `--memory-share 0.8 --prompt-route-timeout-s 15` | Starts most faults on a plan with both routes. The summary's `prompt_move_faults` counts those that moved prompt layers. |
+| `--kinds kill_ledger_keep freeze_ledger isolate_ledger` | These and the other kinds with `ledger` aim at the coordinator that runs the request ledger. |
+| `--reader-concurrency 4` | Adds streams of keys with a daily limit, which have up to three readers that keep closing and resuming. |
+| `--kinds kill_admission_gateway kill_admission_ledger kill_admission_both` | These run only by name, and kill that coordinator during a burst of 16 admissions. |
+| `--kinds lost_cache prompt_drain kill_prompt_owner long_throttle` | These faults run only by name. The first kills every holder of one layer's cache. |
+
+| Rule | Evidence |
+| --- | --- |
+| P1 | Each received token is compared with the reference, also in chat requests and in those without a seed. |
+| Text | The text and the `finish_reason` follow from the tokens, the stop strings and the end token. |
+| Keys | A new API key works on every coordinator, a revoked one stays revoked, and no key resumes another's request. |
+| Expiry | In a soak, a request is kept for the retention time, and gone after twice that time: the documented 7/6 times, plus the pool's downtime. A background response never expires in a run. |
+| P2 | Indexes are consecutive in each response. A third of the resumes start five tokens early, and must repeat them exactly. After the last fault and a restart of all coordinators, every request that got a 200 must resume. |
+| P3 | Each epoch in `/admin/status` has one complete partition for each route, and none begins without a majority. A frozen owner is woken after its replacement, and made to compute wrong values. |
+| P4 | No stream stays open or exceeds the stall timeout. Four probes a second check the refusals. |
+| P5, P6 | A drain or a throttle to 30% alone refuses nothing, and pauses no stream for more than 3 s. A drain for which the others lack memory must be reported as `drain_blocked`. Throughput is left to `layerpool bench`, and the order of a handover to `tests/simulation`. |
+| Responses | P1, P2 and P4 hold for the Responses API too, with and without `stream` and `background`. Sequence numbers are consecutive, a repeated event is identical, and an `error` event repeats the previous number. |
+| Result | In a response object or a completion without streaming, the text, status and output token count follow from the tokens. Only a background response may be partial. No fault makes it `failed`, and in the idle pool it finishes without a connection. |
+| Outcome | After a final status, every coordinator returns that status and output, also after its restart. Two cancellations race with a response's end on another coordinator. |
+| Overload | After the last fault, one key sends requests until it gets a 429, with `pool_overloaded` and `Retry-After`. It fills at most half of the queue. No request gets a 429 unless the queue or its key's half is full. With bursts, six resumes of a key with a concurrency limit of 3 all complete, and at most three generate at once. |
+| Accounting | Stored usage is exact for finished streams, and at least what was received for abandoned ones. Only a key without a daily limit can lose the charge of tokens after its first 256, if two coordinators fail. |
+| Daily limits | Neither the received nor the charged tokens exceed the limit, also with resumes. A stream that a killed coordinator interrupted is never refused its resume. After a power loss, a released stream reserves nothing, nor does one without a status. |
+| Reservations | With those readers and kills: a key whose limit fits its requests is never refused, and a request without a status is charged no output. A background response with a body finishes without a poll. In the end no key holds a token or a slot. |
+| Later views | Every later view of a response, also a cancelled one, has the received tokens. Resumed chunks are identical, and a poll shows `queued` only in an outage that exceeds the stall timeout. A deleted response stays deleted, also in a backup. |
+| Prefixes | `cached_tokens` counts only blocks that another request of the same key or cache group contained. In the idle pool a repeated prompt reuses all of them. |
+| Schemas | An answer that ends with `stop` is an instance of its schema. |
+| Recovery | Within 60 s of each repair, every stream advances and every coordinator serves. No stream pauses for more than 15 s during a persistent fault. |
+| Processes | No exit, and no traceback, prompt text or API key in a log. Memory is within its limits, and the idle pool holds no cache. |
+
+`benchmarks/scenarios/shrink.toml` shows P4 with `layerpool bench`.
+
+| Options of `run` | Faults | Tokens | Longest pause | Broken rules |
+| --- | --- | --- | --- | --- |
+| `--seed 62001 --coordinators 3 --workers 5 --memory-share 0.8 --fault-count 14 --conversation-concurrency 2 --schema-concurrency 1` | 14 | 14,355 | 13.7 s | None |
+
+Measured on 6 shared cores of an AMD EPYC machine. The journal has the earlier runs, and what the check leaves out.

@@ -117,3 +117,29 @@ multiplications is the likely cause, but was not isolated. Prefetching the next 
 
 Error feedback between columns (GPTQ), a Q6_K kernel, a 4-bit head, and AMX. At 64 rows the quantized
 kernels reach half of the dot product roofline: each block of 8 dot products needs 3 or 4 float32 operations.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Weight types
+
+The figures from here on are of release 0.4.0, whose `int4` is Q4_K, unless they say otherwise.
+SmolLM2-1.7B-Instruct at a context of 128 tokens, on four reserved virtual AMD Zen 5 cores. Other processes used the same
+memory (load average 13 to 15 on 32 cores). The models run alternately, and a run reports the median of its rounds. Values in bold miss their goal.
+
+```sh
+taskset -c 26-29 python benchmarks/llama_kernels.py bf16 int8 int4 --threads 4 --rounds 9 --output-tokens 4
+```
+
+| | BF16 | `int8` | `int4` |
+| --- | --- | --- | --- |
+| One stream, tokens per second, in the fastest of 7 runs | 25.8 | 41.5 | 68.5 |
+| One stream relative to BF16: median and range (goals: 1.7x, 2.7x) | | **1.66x** (1.60 to 1.77) | 2.79x (2.66 to 2.93) |
+| 64 streams, tokens per second, in one run | 162 | 293 (1.82x) | 284 (1.76x) |
+| Multiplication of 1 row, share of the memory roofline (87 GB/s) | 90% | 81% | 79% |
+| Multiplication of 64 rows, share of the arithmetic roofline | 87% of 505 GFLOP/s | 48% of 2,140 GOP/s | 48% of 2,140 GOP/s |
+
+The ratios are lowest when memory is fastest: in the three fastest runs, `int8` reached 1.6x and `int4` **2.67x**.
+`benchmarks/roofline.c` measures the rooflines, which are its best rates on four such cores. With AVX2 forced, 64 streams are
+1.2x (`int8`) and 1.6x (`int4`) as fast as with BF16.

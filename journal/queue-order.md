@@ -45,3 +45,29 @@ Replays that have memory are still prefilled shortest first. By deadline, five l
 
 In `test_queued_requests_start_after_a_repair_while_the_cache_is_full`, 40 requests need 600 entries for 50 s each, and the cache holds 4,492. That is
 40 * 500 * 50 / 4,492 = 223 s at their mean size. All can have a token within 60 s only if running streams give up their cache, which turns one wait into pauses and replays.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Order of service
+
+| Rank | Sequences | Among them |
+| --- | --- | --- |
+| 1 | Interrupted streams: replayed, preempted or resumed | Memory by deadline, and prefill shortest first. They take the cache of requests without a token. |
+| 2 | New interactive requests | By deadline. They take the cache of batch requests. |
+| 3, 4 | The same two kinds of batch requests | They at most double the token gap of interactive streams. |
+
+A **deadline** is counted in admitted tokens. A sequence lets later ones pass for twice its uncached tokens. For a new request, those count from
+the last deadline that its API key has queued, and the clock never lags behind the queue's head. So short prompts go first, keys take turns, and every wait is bounded.
+
+On the decode route, a prompt that is much shorter than the one in progress shares the prefill with it. While a request
+lacks memory because of sequences older than its wait, much smaller ones go past it. When memory runs out,
+preemption takes the cache of unread sequences first, then of batch requests, then of those without
+a token, then of the newest. A request fails if it keeps exceeding the whole cache while no layer moves.
+Streams that no plan holds together take turns: after 20 s, a preempted one displaces a stream that has run for ten times its own replay.
+
+An API key whose streams dominate the cache loses its rank: requests of keys with much less go before its
+interrupted streams if both fit, and may take the cache that it holds beyond its share.
+If only moves and standbys keep such a request out, and the dominant keys hold
+under 75% of the cache, it first waits for up to 20 s. A key with fewer than 8 streams is dominant only once the queue has stood for 15 s.

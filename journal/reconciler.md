@@ -101,3 +101,68 @@ The proposal is earliest deadline first within each tier, with a deadline that i
 
 The risks: at the bound the order is first come, first served, so one key's burst delays the others, which the deficit prevents today. And `LOW_USAGE_KEY` also
 selects the victims of a displacement, which would need `KeyShares` directly. `tests/scheduler/test_overload.py` and `test_key_shares.py` state what must hold.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### From a decision to the workers
+
+```
+Scheduler --CacheDemand--> PipelinePlanner --Decision--> Reconciler --holdings--> workers
+    ^                             ^                          |                       |
+    |                             +-------- ViewTable <------|------- reports -------+
+    +------Capacity------ CapacityTracker <------------------+
+```
+
+| Part | Job |
+| --- | --- |
+| `scheduler/memory.py` | Keeps the sequences within the `Capacity`, and states their `CacheDemand`. Both values are immutable, and no other package assigns a field of the scheduler. |
+| `leader/views.py` | What each healthy member has, from its reports |
+| `leader/placement.py` | Calls the planner |
+| `leader/reconciler.py` | The only writer of holdings |
+| `leader/moves.py` | The state of each copy on the way to the target |
+| `leader/copy_queue.py` | Which copies of cache run, from which node, and which downloads are urgent |
+| `leader/returned_cache.py` | The copies that could shorten a running replay |
+| `leader/capacity.py` | The only source of the `Capacity`: the cache that fits beside the holdings, and the routes' timing |
+| `leader/transitions.py` | Stores a decision's plan, or waits for a lost owner |
+
+The first row that applies gives a member's holdings. Its assignment adds the layers that it owns in a live plan.
+
+| Case | Holdings |
+| --- | --- |
+| A recovery waits for a suspect owner | Unchanged, since a replay's weights may evict cache that the owner's return needs |
+| It is drained or paused, and out of service | None. A stopped owner keeps its cache while a recovery copies it. |
+| It has returned, and its caches catch up | What it has, for up to 20 s |
+| It is healthy, and the model fits | The planner's |
+| It is leaving, and owns no layer | None |
+| Any other | Unchanged |
+
+A **move** brings the weights or the cache of one layer to one member, for an owner in the target or for a standby.
+Its state follows from the holdings, the target and the reports.
+
+| State | Meaning |
+| --- | --- |
+| `BLOCKED` | The target needs it, but the member has no memory for it yet |
+| `QUEUED` | It has its memory. Nothing has crossed the link; a read from the disk may be running. |
+| `COPYING` | It has *started*: bytes have arrived |
+| `READY` | The copy is complete, and waits for the cutover |
+| `SUPERSEDED` | It started for an earlier target, and still has its memory |
+| `FINISHED` | The member owns the layer, or the standby is complete |
+| `ABANDONED` | It has lost its memory, or the member has disconnected |
+
+Each node sends one copy of cache and receives one at a time. The others are *deferred*: they keep their memory, and get no pushes.
+A copy that uses under a tenth of a link does not hold others back, and one of under a second does not wait. The order is:
+
+1. In a recovery, the target's copies, which all run at once.
+2. Copies of a cache that only leaving nodes have.
+3. Urgent copies before the rest. Among each, first those of a layer without a second copy, and then the target's.
+4. While a node leaves, the most advanced copy. Then the order of the holdings, which has the last layers first.
+
+While a node leaves, the most advanced copy of a layer without a second one keeps its memory, even if a new plan prefers another node.
+
+A standby can take over only with the weights. If no warm standby of a layer has them, one downloads them urgently: after the
+urgent copies of cache on its link and on its source's, and before all others.
+
+Each pipeline's `move_counts` in `/admin/status` has the owners' started, finished and abandoned moves under the present leader.
+`copied_bytes` includes the standbys. `unused_bytes` is the part of abandoned moves, even if their weights remain on a disk.

@@ -135,3 +135,25 @@ No short chunk of a new request is now issued while a replay's chunk is in fligh
 | And no overtaking | 75 s, 77 s | 302 s, 335 s |
 
 All remaining speed would need 186 s. The rest is the resumed streams, and the desktops that have few replayed layers.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### A replay
+
+A recovery waits for the copy of a cache from an owner that has stopped for its pause or has evicted its weights, if that ends sooner than the replay.
+Both times follow from the measured links and speeds. A stalled copy counts with twice its stall, and is given up after 12 s. The other links rebuild standbys meanwhile.
+
+A recovery frees no warm copy before its search has ended, and searches again whenever one is lost.
+
+If every copy of some layer's cache is lost, all streams recompute the layers up to the last lost one, shortest stream
+first. Their owners then need only weights. The same score and search apply, with a load of mostly prompts on those layers,
+so any node with room may get some of them. That load returns to the measured one as the streams resume.
+
+Both routes replay. The last replay takes the prompt route, unless that is far slower.
+Resumed streams get a token about every 1.6 s until the replay ends. A stream that reused a prefix is recomputed in all layers.
+
+The fullest copy of each surviving layer stays in memory during a replay, with its weights if they fit. If the lost owners return with their cache, they first pull what the resumed
+streams have added, for up to 5 s. One more recovery then gives each layer to its fullest copy, and the streams continue from there. That does not help
+a stream that reused a prefix or was preempted meanwhile, and a new leader keeps only the layers after the last lost one.

@@ -126,3 +126,40 @@ With ten or more transfers under way, office-day.toml runs at about 0.87 of its 
 took 20 s to recover during such repairs. Chunks of 4 and 2.4 ms instead of 12 and 7 gave 0.90 in one run (86.2% of the
 ceiling overall), but most transfers were about a third slower. That would endanger P5 where a plan waits for a transfer, so
 the sizes stay.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Replication
+
+A layer has one owner on each route, so up to two writers. Every other holder of a *replica*, the cache
+of all sequences, follows all of them.
+
+- An owner **pushes** the entries that its own jobs wrote, never those that it received: every 0.1 s to
+  a decode owner, every 0.3 s to any other follower, and at once to an owner during a cutover.
+- A follower stores entries in any order. A sequence's length counts only the contiguous prefix, and a
+  fence discards everything beyond the trusted prefix.
+- A follower asks each owner for its lengths once a second, or every 3 s if it lacked nothing and neither
+  a decode step nor the plan waits for it. It **pulls** the missing ranges, each from one source.
+  With two owners it uses the previous report, since the newest may count pushes in transit.
+
+The first copy, a reconnection and a lost push are all such pulls. For a copy, the leader also names a warm standby
+as a source, unless it has a slower port than the owners or is behind an uplink that they are not. The follower then asks the owners only for the last gap.
+
+### Prompt caches
+
+A node that owns a layer only on the prompt route, with a weights-only holding, keeps a *prompt cache*: the
+entries of the sequences on that route, and the reused prefixes that they read.
+
+| Aspect | Behaviour |
+| --- | --- |
+| Size | At most two contexts, or 32,768 entries if that is more. A sequence counts in full from its first chunk, and the next one waits until it fits. After a failure, the sequences that resume on the prompt route may exceed it. |
+| Writes | Pushed to the decode owner and the standbys. Nothing is pushed to a prompt cache. |
+| Pulls | A reused prefix, and after a cutover the prompts in progress, from any other owner. The leader lists these for all prompt owners at once. A blocked chunk polls the owners every 50 ms. |
+| Release | About 0.5 s after a sequence's handover, end or preemption. |
+| Cutover | The former owner keeps its entries until the new one has them. |
+| Failure | It is no replica: it is not a standby, and no copy starts from it. |
+
+A holding can change between a prompt cache and a replica while the node computes. The worker moves the layer
+between two jobs with the entries of the prompts in progress, and then copies or frees the rest.

@@ -275,3 +275,23 @@ The goal is 50 tokens/s and 0.2 s, with 3 s and 30 s, so the run misses the firs
 One simulated run of 2515b89a: 107% of the ceiling, and a first token after 13.5 s and 72 s, against a goal of 14 s and 47 s. The p99 is the second longest of 38 requests.
 In the queue model with an earlier run's plans, the prompt route is saturated for most of the run at about 30 tokens/s, so a prompt of 1,500 tokens needs 50 s there by itself.
 `MAX_TRANSIT_S` holds its chunks at 16 tokens, of which the fixed cost is a quarter. A shorter tail needs a plan that gives prompts more desktops, and has 12 points of throughput to pay with.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Microbatch sizes
+
+`scheduler/delays.py` selects the decode route's microbatch count and prefill, and the prompt route's chunk size, together. It minimizes one
+cost: the token gap times the running streams, plus the backlog's drain time times its requests, which rises faster beyond 20 s, plus a chunk's way through the route.
+The gap includes the measured time between workers: each worker adds its own time to the microbatch's `residence_s`, and the rest of the round trip is hops.
+Streams are divided among the microbatches by their predicted time, since all microbatches follow the slowest one.
+
+| Backlog of prompts | Effect |
+| --- | --- |
+| None | The count with the shortest gap, and chunks of 8 to 32 tokens |
+| Growing | Larger chunks. Fewer decode microbatches, which leaves the nodes with both routes more time for prompts. |
+| Large | **Overflow:** if that raises the total rate, the decode route takes the shortest prompt that ends earlier there, or else the last of the backlog. |
+
+`scheduler/limits.py` bounds the result. One prompt at most doubles the gap, and all of them raise it to at most 1.3 s, or 1.8 s if
+the decodes alone are slow. A stage's work in one cycle stays short enough for P5.

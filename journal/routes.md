@@ -109,3 +109,34 @@ idle, and resumed streams take a growing share of the decode route.
 In the simulator, crash-cold.toml killed all seven holders of layers 34 to 45, which had 29% of the speed. The first stream resumed after 91 s, when the lost weights
 had arrived, and half of them after 259 s. 35 of 387 had not resumed after 555 s; resumed streams paused at most 2.95 s. The plan had one route, and its nodes past layer 53 were 25% busy.
 Planning with the layers past the last lost one at 0.3 times their cost gained nothing (278 s for half): with empty disks, that plan's transfers took 390 s.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Routes
+
+A plan has one or two **routes**. Each is a sequence of stages that covers all layers, so each (epoch,
+route, layer) has one owner. A node may own several stages of each route; each stage costs a hop.
+
+| Route | Computes | Microbatches |
+| --- | --- | --- |
+| Decode | Running streams. Prompts too, if they are very short, or if the prompt route is absent, has a backlog, would be much slower, or would take long to pull their reused prefix. | At most about one for each stage |
+| Prompt | Prompts with their first token, and replays | Chunks in two **lanes**, issued at the pace of the slowest stage |
+
+Long prompts get large chunks, which amortize a layer's fixed cost. A prompt of up to 1.3 times the recent median gets small
+ones, which overtake the large ones at every worker. While a long prompt is first in the order, short ones get at most half of the tokens. They never overtake a replay that precedes them in that order.
+The chunks in flight have up to twice the work that fills the route, so that its nearly full stages never wait.
+
+The decode owner of a layer follows the prompt owner's cache. The prompt owner holds a replica too, or only a
+prompt cache. After a sequence's last chunk, the leader asks each
+decode owner for its prefix, and **hands the sequence over** when all have it, so no running stream
+waits for replication. The token that the prompt route sampled is committed then. If the prefix stops arriving, the decode route computes it, and the
+prompt route is suspended for 5 s, doubling up to 40 s. A sequence moves the other way when an overflow ends, or when the prompt route reaches it and is three times faster, if the prompt owners can pull its entries within 5 s.
+
+On a node with both routes, decode jobs preempt a chunk inside a layer: the layer calls back about every
+3 ms, and the callback runs the queued decode jobs on the same thread. They wait if the chunk is below
+its minimum share of the time, 5%, or writes cache entries that they use. A chunk runs in slices of whole
+layers, of about 80 ms, because only between jobs can a short chunk overtake, or a cache be resized. A decode job over 0.25 s is sliced
+too, because a cutover cannot reroute a running job. A plan without a prompt route leaves the chunks in
+flight on the previous plan.

@@ -119,3 +119,19 @@ One later run, of 4f1f8645 on a busy machine with 4.6% steal time, had no pause 
 It does not show whether the long pause is gone.
 
 So the simulator's 83% and the one real run with a pause of 20 s do not generalize. The runs' logs were not kept. No tight-crash run of that commit ended within the 530 s.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### A lowered memory limit
+
+Memory is freed in the order of what it costs to get back. A worker gets below a lowered limit within 10 s in any case.
+
+| Order | Freed | By | Cost |
+| --- | --- | --- | --- |
+| 1 | Spare weights and standbys | The planner at once; the worker after 2 s, weights first | A disk read, or a copy |
+| 2 | Layers whose new owner is ready | A cutover | None |
+| 3 | The weights of owned layers, without their cache | The worker after 8 s | All streams pause until other nodes have those layers |
+| 4 | The cache of some streams | Preemption after 6 s, instead of 3: only if no plan has room, or if they are recomputed sooner than its transfers end | Those streams pause until memory is free, and are recomputed in all layers |
+| 5 | The cache of owned layers | The worker after 8 s | A replay, unless a standby exists |

@@ -84,3 +84,30 @@ without. The choice rests on the transfers that it saves. Only the chosen option
 ## Checks
 
 400 seeds of `tests.simulation` passed. `tests.promises` with twelve freezes and partitions of owners, each held for 20 s (seed 2601), broke no rule.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### A silent worker
+
+Work moves off a worker whose heartbeats have timed out, and the planner replaces its copies. The worker itself keeps
+its weights and the cache of running streams.
+
+| `Liveness` | Evidence | Its connection to the leader | A replay of its layers waits |
+| --- | --- | --- | --- |
+| `SUSPECT` | Its host still acknowledges packets, so the process is stopped, swapping or starved. Only a leader on Linux can tell. | Stays open | For a share of the time that the replay would take |
+| `UNREACHABLE` | Anything else, such as a sleep, a power loss or a partition | Times out | Briefly |
+
+A worker that returns applies the first fence that it has missed. If the leader no longer has that one, the worker discards
+its cache; fences are named by epoch and leader, because a restored store reuses epochs. It then frees the sequences that have
+finished, and pulls only the entries that were written meanwhile. Its weights count at once. It keeps its caches until they
+have caught up, so that the planner judges them as warm copies. They can end a replay: a fence keeps all entries of a
+sequence whose rows are all committed, and every entry that an earlier fence kept.
+
+| Case | Rule |
+| --- | --- |
+| The pool needs the silent worker | New requests wait up to 0.85 s for their 503, and are admitted if the worker returns meanwhile. |
+| A leader misses workers that another coordinator hears | That coordinator admits requests for up to 8 s, in which the leader recovers or is replaced. |
+| The coordinator itself was frozen | It gives the workers 3 s to reconnect before it reports them as lost; `status` waits for that. |
+| A worker hears from no leader | After about 30 s (50 s while still connected) it frees prompt caches and the blocks that no stream reads; within 10 minutes, all cache. |

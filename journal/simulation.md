@@ -119,3 +119,42 @@ was its write's only condition. It now also needs a valid lease, and a restorati
 | 1156 | A worker exceeded its memory limit for 9.5 s | Two adopted sequences that no client claimed held three blocks, which the scheduler counted as none. The fence had truncated lengths without freeing blocks, and a rewind after a lost layer had set the lengths to 0. The worker evicted nothing, because one moment within the limit restarted its 8 s delay. | A fence frees the blocks beyond the trusted length, and an unclaimed sequence counts what the last fence kept. |
 
 A wrong guess for 1156: counting `retained_lengths` changed nothing, since they are empty for short sequences.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Seeded fault tests
+
+Each seed draws a pool of 2 to 9 workers and 1 to 3 coordinators, with real bytes and a model whose tokens depend on
+every weight and cache entry. It then kills, freezes, throttles, drains and partitions hosts, corrupts disks and restores
+the store from backups. Odd seeds also replace the planner's routes by random ones, and switch prompt owners between a replica and a prompt cache. A layer that is computed in a revoked
+epoch gives wrong values. `--replay SEED` prints a seed's events; any change of the code can change them.
+
+| Invariant | Holds |
+| --- | --- |
+| exactness, contiguity | Each client gets the reference's tokens, each once and in order. |
+| durability | A request is stored before it is admitted, and can be resumed. |
+| fencing, provenance, leadership | Only the lease holder commits, and only what the owners of a stored, unrevoked plan computed on that route. |
+| make-before-break | Unless an owner has failed, each layer's owners have its weights and committed cache, and its prompt owners what that route computed of the sequences still on it. |
+| prompt cache | Without a fault, it frees within 2 s what the prompt route no longer needs. |
+| replicas | All copies of a committed cache entry are equal. |
+| memory, refusal | A worker keeps its limit, and a pool that cannot hold the model refuses requests. |
+| unjustified error, unjustified refusal | A stream fails only after 25 s without memory for it. A request is refused only within 30 s of a fault. |
+| liveness, drain, leak | After the faults, all streams and drains finish, and an idle pool holds no cache once its blocks have expired or their key is revoked. |
+| accounting | The leader's counts of pinned and retained blocks are right. In three seeds of five, most prompts continue an earlier one. |
+
+With `--limits`, keys have daily and concurrency limits that change, and clients also poll, stream, cancel and delete background responses, or leave
+them alone. Grants shrink to as few as 4 tokens, and midnight passes in a third of the seeds. Further faults aim at the request ledger, and refuse or delay its writes.
+These invariants are checked at each of its commits:
+
+| Invariant | Holds |
+| --- | --- |
+| grant | Sent <= committed <= stored grant, and the stored state covers every sent token. Only a key without a daily limit gets a grant that the store has refused. |
+| charge, usage | A request is charged its tokens, or at most one grant more until its end. A key's usage changes in the same commit, and every reader gets the same usage. |
+| daily limit, concurrency | Used and reserved tokens, and running requests, never rise above the key's limits. |
+| reservation | Only the request's end or its client gives it up. |
+| final state, retraction, stored content | A final state and a chunk are written once. Clients of a background response see only stored tokens, and never fewer than before. |
+| settlement, ledger leak | After the faults, every request stops without a poll, and is charged all that it sent. After the retention time, no store, ledger or gateway has any of it. |
+
+`planted_bugs.py` and `test_ledger_simulation.py` in `tests/simulation` have the bugs that the test suite must detect with these invariants.

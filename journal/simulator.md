@@ -159,3 +159,42 @@ predicts to be several times slower, the planner removes it, and each of those c
 a cutover that can wait now comes at least 2 s after the previous one. Seed 47671 passes with that. In seed 46807 tokens then advance about once a second, but a queued request still has none after 240 s.
 A prompt chunk took longer than the interval between cutovers, and each cutover discarded it, which no fixed delay prevents. A revoking cutover now waits until the oldest stream
 and the first sequence to prefill have each received a token since the previous one. Both seeds are regression seeds.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The model
+
+Sizes, costs, speeds and rates come from the scenario. `--hardware` selects the rest from
+hardware.py: `one-machine` (the default) stands for `bench --scale 16`,
+and `separate-machines` for the real size on virtual machines with a round trip of 4 to 10 ms.
+
+| Resource | Behaviour |
+| --- | --- |
+| Link, uplink | One queue for each direction. Short frames pass it in order. Longer ones get a max-min fair share of their path, and kernel pacing rates apply. Each frame also has a fixed and a random delay. |
+| Congested link | With `one-machine`, a link that is saturated for 0.1 s has a standing queue, which delays every frame. A host queues two offload packets for each connection. A switch queues 30 ms and drops up to 13% of the packets, which costs round trips and retransmission timeouts. |
+| CPU | Each thread has a core. Frames, bytes and disk access cost CPU time, and slow the computation a little. A throttle is a quota per 100 ms that all of these use up; the whole process then stops. |
+| Disk | Reads share `pool.disk_mb_s`. Writes cost only CPU time. |
+| Memory | The worker's own accounting enforces its limit. |
+| Store | Needs a majority of the coordinators. The loss of its leader costs a 1.5 s election. |
+
+Not modelled: congestion windows, the starvation of single flows, losses in handshakes and of acknowledgements, congestion with `separate-machines`,
+queueing in an event loop, the CPU time of the planner and
+the gateway, memory bandwidth, page faults, and machines that differ in their network or steal time.
+
+### Accuracy
+
+The parameters were fitted to real runs of release 0.1.0, and the queues to real TCP: `sudo .venv/bin/python benchmarks/shaped_links.py` sends the same traffic
+through both. journal/simulator.md and journal/simulated-packet-loss.md have each comparison.
+
+| Compared with single real runs | Share of the ceiling | Longest pause |
+| --- | --- | --- |
+| steady and office-day on one machine, whole runs of 0.1.0 | Within 2 points | Within 0.3 s |
+| Phases of half-memory, join and real-size, with 0.1.0 | Up to 15 points apart; more where only one run replayed | Up to 1.1 s too short, without a replay |
+| Ten phases on separate machines, with two routes | Up to 13 points apart, in both directions | Nine within 0.5 s |
+| `two-switches.toml`, whole run | Within 5 points | 8.5 and 10.1 s, against 11.2 s |
+| `slow-ports.toml` after its ports slow down | 30 and 38%, against 63%, with other plans and commits | 6.6 and 3.5 s, against 3.8 s |
+
+The mix of prompts in a short phase, or a single planning decision, can move a result by 10 points. Compare several seeds or victims,
+and confirm a result with `bench`.

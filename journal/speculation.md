@@ -98,3 +98,33 @@ Running the three pools at the same time on separate cores was meant to give the
 - A draft token costs 0.06 (BF16) to 0.25 (int4 on AVX2) of a cycle, so slow arithmetic bounds the gain before acceptance does.
 - A step of the draft model takes 8.5 ms on one core, and the pipeline is idle meanwhile: a fifth of an int4 cycle. It could continue during the verification, which helps when the whole draft and the next token are right.
 - Two of three stages are still idle. Several drafts of one stream in flight would use them, but a row would then read entries that do not count yet.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Speed
+
+One stream of SmolLM2-1.7B at temperature 0.7, over a pool with `--no-speculation`: three workers of one virtual Zen 5 core each, and three prompts of each kind.
+The machine had other load, under which the rate without speculation varied from 2.2 to 4.1 tokens/s (BF16) and from 7.8 to 11.8 (int4), so single figures are rough.
+
+| Weights | Drafts | Chat | Rewriting | JSON | Geometric mean |
+| --- | --- | --- | --- | --- | --- |
+| BF16 | SmolLM2-135M, int4 | 1.67, 2.07, 2.38 | 3.73, 1.36, 5.22 | 1.95, 2.18, 3.08 | 2.42 |
+| BF16 | Lookup | 1.10, 0.84, 1.09 | 2.05, 1.42, 7.06 | 0.97, 0.77, 1.09 | 1.37 |
+| int4, AVX2 | Lookup | 1.09, 1.03, 1.12 | 1.32, 1.22, 3.02 | 0.97, 0.94, 1.25 | 1.24 |
+
+```sh
+python benchmarks/speculation.py MODEL --draft-model DRAFT --workers 0 1 2 --other-cores 3 --temperature 0.7
+```
+
+A faster model gains less from a draft model: 1.5 with int4 weights, and 1.3 with those on AVX2. `layerpool model inspect` estimates a pool without speculation.
+
+### When a pipeline drafts
+
+A token joins a draft if its probability of acceptance exceeds the tokens that its time would generate otherwise. That time is measured from
+the round trips of earlier drafts. The probability is learned for each length of a match and each confidence of the draft model, also from proposals that no row verifies.
+
+There are no drafts while a prompt is waiting or being computed, with more than 32 streams in the pipeline, or for batch requests. They lengthen a
+cycle no more than a prompt may. A synthetic model's tokens never recur, so it gets none, and `layerpool simulate` has speculation off.
+After an answer that ends inside a draft, the next turn can find one block less in the prefix cache.

@@ -233,3 +233,40 @@ On real processes, the last stage's failover now has a slowest stage of 7.1 laye
 
 Pools of 12 nodes stay at 0.54 for their worst node, and real-size.toml with 26.8 GB at 0.41; a failover that needs a replay counts as 0.
 Memory limits them: twice the depth, 2.5 standbys per layer and a 50 times larger weight on balance each changed those figures by at most 0.02.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Replicas
+
+| A node has | Memory, at peak load of the 140 GB model | It can decode the layer after | It can compute its prompts after |
+| --- | --- | --- | --- |
+| Weights and live cache | 3.6 GB | no delay | no delay |
+| Live cache, weights on its disk | 1.8 GB | one disk read | one disk read |
+| Weights in memory | 1.75 GB, and a prompt cache | a copy of the cache | no delay |
+| Weights on its disk | none | a copy of the cache | one disk read |
+| Nothing | none | a copy of both | a copy of the weights |
+
+A plan leaves room for the cache of the running and the next waiting streams, and for the growth of young ones. It then leaves room for a second copy of every layer's
+cache, unless that costs over 12% of the throughput. Only the rest goes to a prompt route. What the plan leaves free holds the standbys' weights, first for the largest groups,
+then third copies, and weights near the node's stages. New third copies are made only while the pool is idle.
+
+- A replay recomputes all layers up to the last lost one, so the last layers get their copies first. A layer without room for a copy
+  takes that of one at least eight layers earlier. So does a layer whose standby would read weights for over 11 s after one owner's loss.
+- An owner's standbys are scattered. Each layer's goes to the node that would be least busy after taking it over,
+  counting further hops, disk reads, room for the weights, the node's link, and the transfers that create the copy.
+- A standby is in another `failure_domain` than its owner wherever such a node has room.
+- A throttled node keeps its copies, so that it can take its layers back. They are also made again on healthy nodes, since
+  a second slowdown would leave those layers no fast owner, but only in memory that no other layer's second copy needs. New copies avoid it, unless the other nodes with room
+  cost more: for example, those in the owner's failure domain. The link limit below goes first.
+- A throttled node has no standbys while it is the busiest node and the others cannot hold the model, because their traffic would use
+  its CPU quota. Its copies move to nodes with room. Any other layer has one copy until the slowdown ends.
+- While streams run, a new second copy must fit into 70% of the node's incoming link, or 15% if the node is throttled and owns layers.
+  A throttled decode owner gets one only if the copy would otherwise be in its owner's failure domain.
+- A better standby replaces an existing one only while no layer moves and none lacks its second copy. The old one stays until the new one has the weights too.
+- A node that would be the bottleneck after taking over several layers of one owner hands some of those copies to others.
+- A leaving owner's layers keep their second copies, unless its moves would otherwise have no memory.
+- A second copy that is in a plan's way is first made again elsewhere, as urgently as the plan's own transfers. A plan that adds about 50% to the throughput takes its memory
+  at once for decode layers and a throttled node's prompt layers, as does an urgent target whose transfers have not advanced for 12 s. The layer has one copy until the second is made again. `layerpool status` reports that as `single_copy`.
+- If four or more layers have no room for a second copy anyway, a gain of 2.5% takes such memory at once, for any layer.

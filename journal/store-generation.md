@@ -92,3 +92,51 @@ coordinator tokens, and a coordinator without a quorum believes its workers. It 
 
 A copy that no node with a later generation reaches: an image from before the first worker, one that a worker which was off ever since confirms,
 and the images of all coordinators at once. An image that lacks only the last 10 s of requests has the current generation.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### An outdated store
+
+An old disk image, a directory under the mount point of an absent disk and a replaced coordinator all have
+a store that looks intact, but accepts revoked keys. Other nodes tell it from the current one.
+
+The store has a **generation**, and keeps the history of its generations. Each worker saves the last one
+that it has seen. **A store is used only while its history contains every generation that a node has shown it.**
+A copy that is restarted or confirmed gets generations of its own, and never gains those that it lacks.
+
+| The generation rises | When |
+| --- | --- |
+| A coordinator starts, or a backup is restored | Before the first answer |
+| An API key, a join token, an enrollment, a revocation or the model changes | Before the change is acknowledged, which waits up to 1 s for a connected worker to save it |
+| A client's request begins or ends | Within about 10 s |
+| A worker of a running pool meets an unconfirmed coordinator | Before it answers that one, so a copy that starts beside its original is outdated |
+
+| State | When | The coordinator | What to do |
+| --- | --- | --- | --- |
+| Unconfirmed | A coordinator without peers has started, its store knows a worker, and none has connected | Answers each key with a 503, enrolls no node and leads no pipeline | Start a worker, or run `layerpool confirm` |
+| Current | A worker or an operator has confirmed it, or it has peers, or its store knows no worker | Serves | |
+| Outdated | A node has shown a generation that the store lacks | Ends its streams, and refuses all workers, enrollments and changes, with its peers and after a restart too | Stop it and start the current copy, or run `layerpool confirm --replace` |
+
+Run both commands on the coordinator's machine, with its `--data-directory`; the 503 and the log name them.
+`layerpool confirm` stands in for a worker, so a worker can still prove the store outdated. With `--replace`, the store
+replaces every other copy, as a restore does, and whatever only those hold is lost. A worker's
+confirmation takes 1 s, in which every running worker can object.
+
+A coordinator that `--lost-coordinator` has left out is no peer. On an existing etcd, every registered coordinator is one, even while it is off.
+A coordinator on an existing etcd saves the generation too, and so notices if that cluster is rolled back.
+On managed etcd its own log has that role.
+
+A copy is detected only by a node that has seen a later generation, and that reaches it:
+
+- Until then, an image answers if it predates the first worker, or if a worker that was off ever since confirms it.
+  So do the images of all coordinators of a replicated pool, and those of an existing etcd and of one of its several coordinators.
+- A replaced coordinator answers until such a node reaches it or, if it has no peers, until it restarts.
+- A snapshot that resumes with its memory has not restarted, so it needs no confirmation. Boot it from its disk instead.
+- An image that still runs 0.4.0 or earlier has no generations. It answers keys, but takes no upgraded worker.
+- Without a quorum, a coordinator with peers refuses a revoked coordinator token only if its last copy of the policy or a worker shows the revocation.
+- If workers have followed two copies, each copy becomes outdated when it meets a worker of the other. Run `layerpool confirm --replace` on the one to keep.
+  If only one copy has had a request or a change since they split, that one stays current and takes the other's workers.
+- Restores are ordered by the clocks of their machines. If a later one has an earlier time, it is outdated until `layerpool confirm --replace`.
+- The history holds the last 4,096 starts. A worker that was off for more of them makes the store outdated.

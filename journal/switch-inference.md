@@ -59,3 +59,24 @@ on one switch. The longest pauses were 1.4 and 1.7 s. unlabelled-switches.toml i
   to 0.55 or 0.6, and the survey was inconclusive. Larger switches have more contrast.
 - A node with a slow port is in no group. Placing it would need delays instead of rates.
 - One new node costs a whole survey.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Labels and inference
+
+`layerpool worker --switch NAME` declares a desktop's switch, and always applies. An uplink is assumed to be as fast as a port
+until it is measured. If a worker has no label, the pool runs a survey: in rounds of 0.2 s, each worker downloads from another.
+Transfers that cross a shared uplink slow each other down, which shows the groups and the uplinks' rates.
+An inferred group takes the label of its members, or a name such as `inferred-1`. The result survives restarts.
+
+| Property | Value |
+| --- | --- |
+| When it runs | In an idle pool: when a worker is new, and every 6 hours. While requests run: only 10 minutes after the last new worker has joined, or 1 minute if it is the first survey. Never while rebalancing is off. |
+| Length | 3 rounds on one switch, and about 20 on three. Rounds are 0.5 s apart, or 3.5 s while requests run. |
+| Smallest pool and group | 6 and 3 workers |
+| Not placed | A worker with a quarter of the typical port's rate or less, one on a smaller switch, and a new one before its survey. It counts as outside every switch. |
+| Not found | An uplink that all of its switch's desktops together cannot slow to about 60% |
+
+Label the desktops of a large pool from the start. Otherwise its first pipelines mix the switches, and exchange desktops after the survey.

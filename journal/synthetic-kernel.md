@@ -72,3 +72,46 @@ layer's cache. On 30 processes and 80 layers:
 | --- | --- | --- | --- |
 | Scale 16 | 1,017,525 | 5.4 s | 68 MB |
 | Real size | 151,659 | 8.4 s | 123 MB |
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### What a layer computes
+
+For each token, a layer:
+
+1. hashes the whole activation and the position, and reads the activation-sized weight row that the
+   hash selects, which must match its 16-bit checksum;
+2. writes a full cache entry that depends on the activation and that row;
+3. reads the previous entry, one pseudorandom earlier entry, and the first 8 bytes of 32 evenly
+   spaced entries;
+4. combines all of these into the next activation.
+
+A lost, shifted or foreign entry in a context of `n` tokens is read within about `n / 32` tokens,
+and changes the output from there. Damage past an entry's first 8 bytes is found only by the two
+full reads. A changed weight row fails its checksum when a token selects it, so a block of 1/1000 of a
+layer takes about 1,000 tokens.
+
+### Cost
+
+One layer takes this much thread CPU time for one microbatch, its real work included:
+
+```
+(batch_cost_ms + token_cost_ms * tokens + context_cost_ms * attended tokens / 1000)
+    * layer factor * cost_scale / (speed * noise)
+```
+
+Embedding, sampling and checksums count against the same budget. A preemptible layer yields the thread after every 3 ms
+of padding; the time of the jobs that preempt it does not count. Costs change neither the tokens nor the model
+digest. `LAYERPOOL_SYNTHETIC_PROFILE` names an optional JSON file, which is read every 0.2 s:
+
+| Key | Default | Meaning |
+| --- | --- | --- |
+| `speed` | 1 | Divides the cost. |
+| `speed_noise` | 0 | `noise` is uniform in `1 ± speed_noise`, redrawn every 2 s. |
+| `noise_seed` | 0 | Give each node its own, or their noise is identical. |
+| `cost_scale` | 1 | Multiplies the cost. At 0, only the real work remains. |
+
+The backend counts `kernel_cpu_s` (spent), `cost_model_cpu_s` (prescribed) and `real_work_cpu_s`
+(the part of `kernel_cpu_s` that is not padding). `journal/synthetic-kernel.md` has measurements.

@@ -1,6 +1,6 @@
 # Two writers, one link scheduler, and weights from many peers
 
-[docs/transfers.md](../docs/transfers.md) describes the result. This entry replaces the mechanisms of
+[docs/architecture.md](../docs/architecture.md) describes the result. This entry replaces the mechanisms of
 [replication.md](replication.md) and the pacing of [real-size.md](real-size.md).
 
 ## Problem
@@ -135,3 +135,29 @@ Each layer mapped half of the RAM. A fixed share of the limit is too small when 
 cache, and copying 1.8 GB a layer stalls the worker. Reserving without committing still counts against `RLIMIT_AS`. So
 Linux grows each mapping with `mremap` between two jobs (5 ms at most for 18 layers; 47 ms while a thread populates
 pages). The Windows calls ran under Wine with a stub for numpy, and the macOS call under Linux. Neither ran on its own system.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### The disk
+
+A worker fills its disk up to `disk_gb`, in this order: cache-only holdings, other holdings, and then the
+remaining layers by their distance from its holdings.
+
+- Prefetching starts 10 s after the holdings last changed. It never uses the origin, and stops while the
+  worker is paused or throttled.
+- While the worker caches 32 or more sequences, it prefetches three layers on each side of its holdings, and then
+  one further layer every 5 minutes in which its holdings do not change.
+- It leaves 10 GB of the file system free, and deletes its incomplete file below that. Below 5 GB, the worker deletes prefetched files.
+- A prefetched layer replaces only a file that is more than twice as far away.
+- After a write error, the worker serves from memory and tries again a minute later. The cause is in its log
+  and in `layerpool status`.
+- At its start, a worker deletes the layer files of other models.
+
+### Memory
+
+Replicas share one block table, and prompt caches another, so a job ends where a stage changes from one kind to
+the other. A layer's cache maps address space for its blocks in use and a margin of half. Linux grows it with
+`mremap`, between two jobs, and Windows commits reserved pages. macOS maps the maximum, which costs nothing there.
+Free blocks return to the system when they exceed a quarter of those in use, or when memory is short.

@@ -97,3 +97,38 @@ Steps 1 to 3 remain in the product, and cost that minute. For the planner and th
 - A probe measures the slower of two ports. With 8 slow ports of 20, fast desktops reported 0.4 to 1.6 MB/s for 10 s or more, whenever three probes in a row met slow peers or full links.
 - With correct estimates, `many-slow-ports.toml` kept four slow ports on the decode route. The cause was not traced.
 - A probe does not see an uplink: in `two-switches.toml` nearly every estimate stayed at the port's rate.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### `bench`
+
+| Option | Effect |
+| --- | --- |
+| `--scale N` | Divides all byte sizes, memory, and link and disk rates by N, so times and memory pressure stay the same. Each worker gets 200 MB more for its runtime. |
+| `--throttle-method` | `cgroup`: a CPU quota per 100 ms. `signal`: SIGSTOP and SIGCONT with that period. `busy`: competing processes on the worker's core. The default is `cgroup` where it is writable, else `signal`. |
+| `--no-rebalancing` | Turns rebalancing off after the warm-up has placed the layers. |
+| `--standby-mode`, `--cutover-mode`, `--no-prefix-reuse` | Passed to the coordinators. `up` also passes `--no-speculation` and `--draft-model`. |
+| `--pipeline-count N` | Replaces the scenario's value; 0 lets the pool choose. The ceiling still follows the file. |
+| `--loopback` | No namespaces. Also the fallback without root; the report says so, and `partition` and `limit_link` are skipped. |
+
+Each node and coordinator is a host with its own process, disk and network namespace. The host `origin`
+serves the weights. Each of `network.switches` is a bridge with one uplink to the core's bridge, which has the coordinators,
+the origin and every node without a `switch`. Each direction of a link or uplink has a FIFO token bucket: a
+burst of 2 ms, and a switch queue of 30 ms. The load generator's link is unlimited. Until the prefill, a
+worker's disk is filled with the layers that are assigned to it, owned and standby; with `pool.disk_gb`, also with those that
+its prefetch would choose. The workers' own prefetch starts at time 0, and may write a copy of the model for each.
+Disk reads take their size over `pool.disk_mb_s`, also from the page cache.
+
+Warm-up has these steps, and time 0 is its end. The planner moves layers for speed only while the links have their true rates.
+
+| Step | Cost | Links | Rebalancing | Load and end |
+| --- | --- | --- | --- | --- |
+| Calibrate | true | true | on | None until the first plan is loaded and each worker has measured its link. Then short requests with the scenario's share of prompt tokens, for 12 s and until the standbys are placed. |
+| Prefill | 2% | unlimited | off | Every client starts in the middle of a stream, until all are streaming. |
+| Fill standbys | true | unlimited | off | Until every standby has its cache. |
+| Measure links | true | true | off | Until no worker reports more than 1.5 times its true rate. |
+| Settle | true | true | on | The scenario's load for 30 s, and until no standby is pending. |
+
+Each wait for standbys or link estimates ends after 120 s, with a warning in the report.

@@ -134,3 +134,33 @@ ended the pause. In the same container `systemd-inhibit --list` showed the block
 
 They are one key under `control/`, which every coordinator follows, and go to the workers with the list of coordinators. A worker applies the highest revision among its connected
 coordinators, so a restore takes effect. It keeps no copy on disk: it holds nothing before it connects, and gets the limits before its first layer.
+
+## Details that the manual omits
+
+These describe commit b6cd5673, unless they name a release.
+
+### Yielding
+
+A worker yields once other programs have wanted its cores for 2 s. It then prefetches nothing, and `status` shows it as `yielding`.
+If its pipeline can spare it, it hands its layers and standbys over as in a drain, and then only sends heartbeats. It keeps a cache until another
+desktop has a copy. It returns 30 s after the last contention. Each time that contention returns within 5 minutes, this delay doubles, up to 16 minutes.
+
+| Contention means all of these | So these are none |
+| --- | --- |
+| Programs other than layerpool use over a quarter of the cores in the worker's affinity | Other workers or a coordinator on the machine; a hypervisor's steal time |
+| Less than a quarter of those cores is idle | A program that leaves half of the cores free |
+| On Linux, the worker's threads wait for a core, and no CPU quota stops them | Programs at idle priority; a cgroup's quota |
+
+| The pipeline spares a desktop if | It takes the desktop back if |
+| --- | --- |
+| The others have memory for the model and 2.5 times the cache that requests need | That falls below 1.75 times, as after another desktop's failure |
+| All spared desktops together have at most 10% of its measured speed. A yielding desktop that still has over 40% of its normal speed takes that from its user, and counts with 20%. | That rises above 13% |
+
+A desktop that cannot be spared keeps computing at its `nice` priority, and gets layers in proportion to the speed that is left to it.
+It still gives up its standbys if two or more others, which do not yield, have room for two copies of every cache.
+If all desktops are busy, the slowest tenth leaves, and the pool runs on what the others' programs leave. None leaves while rebalancing is off.
+For a guarantee instead, use a pause.
+
+With layers of 8 MB and three or four equal workers, a render on a desktop's only core had 97.0 to 98.6% of its idle speed from 6 s on. When all desktops rendered,
+it had about 50%, since the testbed's workers have the render's weight. These are single runs of `benchmarks/render_beside_worker.py` on a virtual machine with AMD EPYC cores.
+With layers of 0.5 to 1.75 GB, the handover took up to 76 s in simulations (`benchmarks/yielding_cost.py`).
