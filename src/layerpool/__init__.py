@@ -1,3 +1,3 @@
 """One language model on a pool of uneven desktops."""
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
