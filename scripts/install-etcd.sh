@@ -5,7 +5,7 @@ set -eu
 
 tools_directory="$(cd "$(dirname "$0")/.." && pwd)/.tools"
 
-# The pattern equals MIN_PATCH_VERSIONS in src/layerpool/coordinator/etcd/process.py.
+# The pattern equals MIN_PATCH_VERSIONS in src/layerpool/coordinator/storage/etcd/process.py.
 is_supported() {
     "$1" --version 2>/dev/null |
         grep -Eq '^etcd Version: 3\.(4\.(1[7-9]|[2-9][0-9])|5\.([3-9]|[1-9][0-9]))([^0-9]|$)'

@@ -14,8 +14,8 @@ from pathlib import Path
 import msgspec
 import psutil
 
-from layerpool.coordinator.policy import PoolPolicy
 from layerpool.coordinator.state import read_coordinator_state
+from layerpool.coordinator.storage.policy import PoolPolicy
 from layerpool.security.files import read_document
 from layerpool.security.tokens import format_join_token
 from layerpool.settings import Address

@@ -12,10 +12,10 @@ from pathlib import Path
 
 import msgspec
 
-from layerpool.coordinator.backup import restore_backup, write_backup
+from layerpool.coordinator.administration.backup import restore_backup, write_backup
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.node import open_node
-from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.storage.policy import ModelIdentity
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.sqlite import SqliteStore
 

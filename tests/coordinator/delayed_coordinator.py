@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 from layerpool.cli.main import main
-from layerpool.coordinator.policy import PolicyCache
+from layerpool.coordinator.storage.policy import PolicyCache
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.interface import StoreUnavailableError
 

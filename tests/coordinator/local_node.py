@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.node import open_node, retry_until_available
-from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.storage.policy import ModelIdentity
 from tests.coordinator.cluster import find_free_ports
 
 PROMPT = b"a confidential prompt "

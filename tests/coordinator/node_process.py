@@ -11,10 +11,10 @@ import sys
 import msgspec
 
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.etcd.admin import EtcdAdmin
-from layerpool.coordinator.etcd.process import _OPTIONS
 from layerpool.coordinator.node import open_node
-from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.storage.etcd.admin import EtcdAdmin
+from layerpool.coordinator.storage.etcd.process import _OPTIONS
+from layerpool.coordinator.storage.policy import ModelIdentity
 
 
 def schedule_kill(step_count):

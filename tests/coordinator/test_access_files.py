@@ -7,8 +7,8 @@ import sys
 import msgspec
 import pytest
 
-from layerpool.coordinator.policy import POLICY_KEY, PolicyCache, PoolPolicy
 from layerpool.coordinator.state import read_coordinator_state
+from layerpool.coordinator.storage.policy import POLICY_KEY, PolicyCache, PoolPolicy
 from layerpool.store.sqlite import SqliteStore
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
@@ -47,7 +47,7 @@ async def test_failed_write_of_the_policy_is_repeated_without_the_store(tmp_path
         await store.commit({POLICY_KEY: msgspec.json.encode(PoolPolicy("model", "digest", []))})
         await policies.refresh_policy(store)
         with monkeypatch.context() as patch:
-            patch.setattr("layerpool.coordinator.policy.write_document", fail_write)
+            patch.setattr("layerpool.coordinator.storage.policy.write_document", fail_write)
             await policies.update_policy(store, lambda policy: policy.revoked_nodes.update(desk=0))
     async with run_in_background(policies.refresh_forever(store)):
         await wait_until(lambda: "desk" in PolicyCache(path).current.revoked_nodes)

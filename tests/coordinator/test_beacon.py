@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from layerpool.coordinator.beacon import open_beacon
+from layerpool.coordinator.storage.beacon import open_beacon
 from layerpool.errors import LayerpoolError
 from layerpool.security.rpc import ENROLLMENT_PORT_OFFSET
 from layerpool.settings import Address

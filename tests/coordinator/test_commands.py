@@ -12,12 +12,12 @@ import aiohttp
 import psutil
 import pytest
 
-from layerpool.coordinator.access import format_pool_token
-from layerpool.coordinator.backup import restore_backup
+from layerpool.coordinator.administration.backup import restore_backup
 from layerpool.coordinator.config import CoordinatorConfig, load_coordinator_config
-from layerpool.coordinator.etcd.process import find_etcd_binary
+from layerpool.coordinator.identity.access import format_pool_token
 from layerpool.coordinator.node import open_node
-from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.storage.etcd.process import find_etcd_binary
+from layerpool.coordinator.storage.policy import ModelIdentity
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import create_pool_authority

@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from layerpool.coordinator.node_directory import NodeDirectory
+from layerpool.coordinator.membership.node_directory import NodeDirectory
 from layerpool.coordinator.state import SQLITE_FILE_NAME, STATE_FILE_NAME
 from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from layerpool.store.sqlite import SqliteStore

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from layerpool.coordinator.etcd.process import parse_error_line
+from layerpool.coordinator.storage.etcd.process import parse_error_line
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import issue_credentials
 from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX

@@ -1,6 +1,6 @@
 """The measurements from which a pool is divided into pipelines."""
 
-from layerpool.coordinator.division import SLOW_LINK_DELAY_S, LinkRateFilter
+from layerpool.coordinator.leadership.division import SLOW_LINK_DELAY_S, LinkRateFilter
 
 
 def test_link_counts_as_slow_only_after_a_delay():

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerpool.coordinator.status import _get_live_state
+from layerpool.coordinator.status.nodes import _get_live_state
 
 
 @pytest.mark.parametrize(("report", "expected_state"), [(None, "draining"), (object(), "drained")])

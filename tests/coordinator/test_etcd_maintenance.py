@@ -9,10 +9,10 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from layerpool.coordinator.etcd import maintenance
-from layerpool.coordinator.etcd.directory import REQUIRED_FREE_BYTES
-from layerpool.coordinator.etcd.process import _OPTIONS, get_client_url
 from layerpool.coordinator.node import retry_until_available
+from layerpool.coordinator.storage.etcd import maintenance
+from layerpool.coordinator.storage.etcd.directory import REQUIRED_FREE_BYTES
+from layerpool.coordinator.storage.etcd.process import _OPTIONS, get_client_url
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.ledger import layout
 from layerpool.ledger.retention import Retention
@@ -30,7 +30,7 @@ KEYS = [f"large/{index}" for index in range(QUOTA_MB + 4)]
 VALUE = bytes(10**6)
 MAIN_SCRIPT = f"""
 from layerpool.cli.main import main
-from layerpool.coordinator.etcd.process import _OPTIONS
+from layerpool.coordinator.storage.etcd.process import _OPTIONS
 _OPTIONS["quota-backend-bytes"] = {QUOTA_MB * 10**6}
 main()
 """

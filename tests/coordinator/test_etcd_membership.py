@@ -6,9 +6,9 @@ import ssl
 import psutil
 import pytest
 
-from layerpool.coordinator.access import RevokeNode
 from layerpool.coordinator.commands import call_local_coordinator
-from layerpool.coordinator.etcd.member import LAG_TIMEOUT_S, QUORUM_LOSS_TIMEOUT_S
+from layerpool.coordinator.identity.access import RevokeNode
+from layerpool.coordinator.storage.etcd.member import LAG_TIMEOUT_S, QUORUM_LOSS_TIMEOUT_S
 from layerpool.security.authority import create_identity
 from layerpool.security.credentials import issue_credentials
 from layerpool.store.etcd import EtcdStore

@@ -11,13 +11,13 @@ import signal
 import msgspec
 import pytest
 
-from layerpool.coordinator.access import CreateToken, RevokeNode
-from layerpool.coordinator.backup import restore_backup, write_backup
+from layerpool.coordinator.administration.backup import restore_backup, write_backup
 from layerpool.coordinator.commands import call_local_coordinator
-from layerpool.coordinator.etcd.member import CHECK_INTERVAL_S, PEER_POLL_INTERVAL_S
-from layerpool.coordinator.etcd.peer_list import MEMBER_FILE_NAME, MemberFile
-from layerpool.coordinator.etcd.process import find_etcd_binary
-from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
+from layerpool.coordinator.identity.access import CreateToken, RevokeNode
+from layerpool.coordinator.storage.etcd.member import CHECK_INTERVAL_S, PEER_POLL_INTERVAL_S
+from layerpool.coordinator.storage.etcd.peer_list import MEMBER_FILE_NAME, MemberFile
+from layerpool.coordinator.storage.etcd.process import find_etcd_binary
+from layerpool.coordinator.storage.policy import POLICY_KEY, PoolPolicy
 from layerpool.errors import LayerpoolError
 from layerpool.security.files import read_document
 from layerpool.security.rpc import CoordinatorUnavailableError

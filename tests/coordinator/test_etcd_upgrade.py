@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from layerpool.coordinator.etcd.process import find_etcd_binary
-from layerpool.coordinator.etcd.recovery import (
+from layerpool.coordinator.storage.etcd.process import find_etcd_binary
+from layerpool.coordinator.storage.etcd.recovery import (
     ClusterIdentity,
     History,
     LogCopy,

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from layerpool.coordinator.etcd.process import EtcdProcess, format_version
+from layerpool.coordinator.storage.etcd.process import EtcdProcess, format_version
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import create_pool_authority
 from layerpool.settings import Address

@@ -10,10 +10,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from layerpool.coordinator import backup
-from layerpool.coordinator.backup import restore_backup, write_backup
+from layerpool.coordinator.administration import backup
+from layerpool.coordinator.administration.backup import restore_backup, write_backup
 from layerpool.coordinator.state import read_coordinator_state
-from layerpool.coordinator.store_history import read_history
+from layerpool.coordinator.storage.store_history import read_history
 from layerpool.errors import LayerpoolError
 from tests.coordinator.cluster import wait_until
 from tests.coordinator.local_node import PROMPT, LocalNode, list_files_containing

@@ -4,7 +4,7 @@ import asyncio
 import threading
 from types import SimpleNamespace
 
-from layerpool.coordinator import layer_files
+from layerpool.coordinator.model_files import layer_files
 
 
 async def test_hanging_scan_withdraws_the_layers_without_blocking_the_event_loop(monkeypatch):

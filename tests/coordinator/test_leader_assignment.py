@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from layerpool.coordinator.control_state import ControlState, format_claim
+from layerpool.coordinator.storage.control_state import ControlState, format_claim
 from layerpool.protocol.plans import PipelineMembers, PoolLayout
 from layerpool.settings import Address
 

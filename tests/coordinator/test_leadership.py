@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from layerpool.coordinator import leadership
+from layerpool.coordinator.leadership import pipeline
 from layerpool.settings import PoolSettings
 
 
@@ -13,8 +13,8 @@ def test_a_leader_writes_only_with_a_valid_lease_even_if_its_revision_matches(is
     lease = mock.Mock(**{"is_valid.return_value": is_lease_valid})
     tasks = mock.Mock(start_task=lambda coroutine: coroutine.close())
     identity = mock.Mock(pipeline_id=0)
-    with mock.patch.object(leadership, "PipelineController"):
-        pipeline_leader = leadership.PipelineLeader(
+    with mock.patch.object(pipeline, "PipelineController"):
+        pipeline_leader = pipeline.PipelineLeader(
             identity,
             mock.Mock(),
             PoolSettings(),

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from layerpool.coordinator.node_directory import NodeRecord
-from layerpool.coordinator.risks import _set_loss_effects
-from layerpool.coordinator.status import _describe_absent_node
+from layerpool.coordinator.membership.node_directory import NodeRecord
+from layerpool.coordinator.status.nodes import _describe_absent_node
+from layerpool.coordinator.status.risks import _set_loss_effects
 from tests.planner.pools import WEIGHT_BYTES, create_manifest
 
 

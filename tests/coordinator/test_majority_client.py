@@ -2,8 +2,8 @@
 
 import pytest
 
-from layerpool.coordinator.etcd.admin import EtcdAdmin
-from layerpool.coordinator.etcd.majority import MajorityClient
+from layerpool.coordinator.storage.etcd.admin import EtcdAdmin
+from layerpool.coordinator.storage.etcd.majority import MajorityClient
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import EtcdClient
 from layerpool.store.interface import StoreUnavailableError

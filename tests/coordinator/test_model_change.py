@@ -6,7 +6,7 @@ import shutil
 import aiohttp
 import pytest
 
-from layerpool.coordinator.policy import ModelIdentity, PoolPolicy
+from layerpool.coordinator.storage.policy import ModelIdentity, PoolPolicy
 from layerpool.errors import LayerpoolError
 from layerpool.models.reference import verify_streams
 from tests.coordinator.command_pool import CommandPool, read_events, read_token_ids

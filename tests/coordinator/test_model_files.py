@@ -5,8 +5,8 @@ import shutil
 
 import pytest
 
-from layerpool.coordinator.model_change import request_model_change
-from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.administration.model_change import request_model_change
+from layerpool.coordinator.model_files.model_source import open_or_import_model
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import gguf_checkpoint, import_checkpoint, tokenizer_files
@@ -75,7 +75,7 @@ def test_import_serves_without_its_checkpoint(checkpoint_path, tmp_path, monkeyp
     (tmp_path / "link").symlink_to(checkpoint_path)
     expected_path = open_or_import_model(source.format(tmp_path), tmp_path / "data").path
     shutil.rmtree(checkpoint_path)
-    monkeypatch.delattr("layerpool.coordinator.model_source._import_checkpoint")
+    monkeypatch.delattr("layerpool.coordinator.model_files.model_source._import_checkpoint")
     assert open_or_import_model(source.format(tmp_path), tmp_path / "data").path == expected_path
 
 

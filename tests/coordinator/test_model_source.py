@@ -6,8 +6,11 @@ import shutil
 
 import pytest
 
-from layerpool.coordinator import model_source
-from layerpool.coordinator.model_source import SOURCE_STAMP_FILE_NAME, open_or_import_model
+from layerpool.coordinator.model_files import model_source
+from layerpool.coordinator.model_files.model_source import (
+    SOURCE_STAMP_FILE_NAME,
+    open_or_import_model,
+)
 from layerpool.models.files import ModelError
 from layerpool.models.llama import import_checkpoint, importer, tokenizer_files
 from tests.coordinator.command_pool import CommandPool

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from layerpool.coordinator.store_guard import MIN_RAISE_INTERVAL_S
+from layerpool.coordinator.storage.store_guard import MIN_RAISE_INTERVAL_S
 from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from tests.coordinator.witnessed_pool import OUTDATED_TEXT, UNCONFIRMED_TEXT, WitnessedPool
 

@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from layerpool.coordinator.ownership import inherit_directory_owner
+from layerpool.coordinator.administration.ownership import inherit_directory_owner
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.test_model_change import create_model
 

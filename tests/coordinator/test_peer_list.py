@@ -5,9 +5,14 @@ from types import SimpleNamespace
 import pytest
 
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.etcd.peer_list import GetCopyReport, PeerList
-from layerpool.coordinator.etcd.recovery import ClusterIdentity, History, MemberReport, PeerEntry
-from layerpool.coordinator.policy import PolicyCache
+from layerpool.coordinator.storage.etcd.peer_list import GetCopyReport, PeerList
+from layerpool.coordinator.storage.etcd.recovery import (
+    ClusterIdentity,
+    History,
+    MemberReport,
+    PeerEntry,
+)
+from layerpool.coordinator.storage.policy import PolicyCache
 from layerpool.security.authority import create_identity
 from layerpool.settings import Address
 from layerpool.store.etcd_client import EtcdError

@@ -8,8 +8,8 @@ from dataclasses import dataclass, field
 import pytest
 from msgspec.structs import replace
 
-from layerpool.coordinator.etcd import recovery
-from layerpool.coordinator.etcd.recovery import (
+from layerpool.coordinator.storage.etcd import recovery
+from layerpool.coordinator.storage.etcd.recovery import (
     ClusterIdentity,
     History,
     LogCopy,

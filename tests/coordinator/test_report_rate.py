@@ -5,7 +5,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from layerpool.coordinator import workers
+from layerpool.coordinator.membership import workers
 from layerpool.protocol.messages import MIN_REPORT_INTERVAL_S, OriginReport, WorkerReport
 from layerpool.worker.follower_reports import FollowerSchedule
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from layerpool.coordinator.access import CreateToken
-from layerpool.coordinator.backup import write_backup
+from layerpool.coordinator.administration.backup import write_backup
 from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.identity.access import CreateToken
 from layerpool.security.enrollment import load_or_enroll
 from tests.coordinator.test_store_procedures import local, replace_with_backup  # noqa: F401
 

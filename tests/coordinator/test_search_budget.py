@@ -4,8 +4,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerpool.coordinator import search_budget
-from layerpool.coordinator.search_budget import SearchAccount, SearchBudget
+from layerpool.coordinator.leadership import search_budget
+from layerpool.coordinator.leadership.search_budget import SearchAccount, SearchBudget
 from layerpool.leader.pipeline import TICK_INTERVAL_S
 
 DURATION_S = 200.0

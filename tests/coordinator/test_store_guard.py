@@ -7,16 +7,16 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from layerpool.coordinator.policy import POLICY_KEY, PolicyCache, PoolPolicy
-from layerpool.coordinator.store_guard import ConfirmStore, StoreGuard, StoreState
-from layerpool.coordinator.store_history import (
+from layerpool.coordinator.membership.witnesses import WitnessService
+from layerpool.coordinator.storage.policy import POLICY_KEY, PolicyCache, PoolPolicy
+from layerpool.coordinator.storage.store_guard import ConfirmStore, StoreGuard, StoreState
+from layerpool.coordinator.storage.store_history import (
     HISTORY_KEY,
     Generation,
     StoreHistory,
     read_history,
     sign_generation,
 )
-from layerpool.coordinator.witnesses import WitnessService
 from layerpool.protocol.messages import WitnessReport
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.store.sqlite import SqliteStore
@@ -121,7 +121,7 @@ async def test_worker_of_a_frozen_coordinator_objects_before_its_renewal(
     store, tmp_path, monkeypatch
 ):
     """w1 was off since the image, and would confirm it. w0 has seen a later generation."""
-    monkeypatch.setattr("layerpool.coordinator.store_guard.CONFIRMATION_DELAY_S", 0)
+    monkeypatch.setattr("layerpool.coordinator.storage.store_guard.CONFIRMATION_DELAY_S", 0)
     image = StoreHistory().raise_generation("original")
     await store.commit({HISTORY_KEY: msgspec.json.encode(image)})
     guard = create_guard(store, tmp_path, has_peers=False)
@@ -143,7 +143,9 @@ async def test_first_start_waits_for_a_slow_first_synchronization(tmp_path, monk
         await asyncio.sleep(0.3)
         return await read_history(store)
 
-    monkeypatch.setattr("layerpool.coordinator.store_guard.START_TIMEOUT_S", 0)
-    monkeypatch.setattr("layerpool.coordinator.store_guard.read_history", read_history_slowly)
+    monkeypatch.setattr("layerpool.coordinator.storage.store_guard.START_TIMEOUT_S", 0)
+    monkeypatch.setattr(
+        "layerpool.coordinator.storage.store_guard.read_history", read_history_slowly
+    )
     async with LocalNode(tmp_path).open_node() as node:
         assert node.guard.is_current

@@ -3,7 +3,7 @@
 import itertools
 import random
 
-from layerpool.coordinator.store_history import (
+from layerpool.coordinator.storage.store_history import (
     MAX_TIMELINE_COUNT,
     StoreHistory,
     sign_generation,

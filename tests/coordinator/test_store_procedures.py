@@ -14,22 +14,22 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from layerpool.coordinator import policy
-from layerpool.coordinator.access import (
+from layerpool.coordinator.administration.backup import restore_backup, write_backup
+from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.identity.access import (
     AccessListing,
     CreateToken,
     ListAccess,
     RevokeNode,
 )
-from layerpool.coordinator.backup import restore_backup, write_backup
-from layerpool.coordinator.commands import call_local_coordinator
-from layerpool.coordinator.control_state import COORDINATOR_PREFIX
-from layerpool.coordinator.etcd import peer_list
-from layerpool.coordinator.lease import Lease
 from layerpool.coordinator.node import open_node
-from layerpool.coordinator.policy import ModelIdentity
 from layerpool.coordinator.state import read_coordinator_state
-from layerpool.coordinator.store_history import HISTORY_KEY
+from layerpool.coordinator.storage import policy
+from layerpool.coordinator.storage.control_state import COORDINATOR_PREFIX
+from layerpool.coordinator.storage.etcd import peer_list
+from layerpool.coordinator.storage.lease import Lease
+from layerpool.coordinator.storage.policy import ModelIdentity
+from layerpool.coordinator.storage.store_history import HISTORY_KEY
 from layerpool.desktop.state_files import write_state_in_background
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.runner import has_current_schema

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from layerpool.coordinator.workers import WorkerRegistry
+from layerpool.coordinator.membership.workers import WorkerRegistry
 from layerpool.protocol.switches import SwitchGroup, SwitchMap
 
 

@@ -6,7 +6,7 @@ import shutil
 import signal
 import time
 
-from layerpool.coordinator.store_guard import CONFIRMATION_DELAY_S, START_TIMEOUT_S
+from layerpool.coordinator.storage.store_guard import CONFIRMATION_DELAY_S, START_TIMEOUT_S
 from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.test_model_change import check_served_model, create_model

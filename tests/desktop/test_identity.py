@@ -7,8 +7,8 @@ import sys
 import pytest
 
 from layerpool import __version__
-from layerpool.coordinator import name_conflicts
-from layerpool.coordinator.name_conflicts import CLONE_REMEDY, NameClaims
+from layerpool.coordinator.membership import name_conflicts
+from layerpool.coordinator.membership.name_conflicts import CLONE_REMEDY, NameClaims
 from layerpool.desktop.config import get_default_name
 from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from layerpool.security.certificates import validate_node_name

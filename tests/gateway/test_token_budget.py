@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from layerpool.coordinator.peers import PeerLinks
+from layerpool.coordinator.leadership.peers import PeerLinks
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolOverloadedError
 from layerpool.ledger.layout import DAY_S
@@ -89,7 +89,9 @@ async def test_usage_restarts_at_midnight(start_gateway, client, admin_session, 
 @pytest.mark.parametrize("error_s", [-365 * DAY_S, 365 * DAY_S])
 def test_majority_of_coordinators_overrides_a_wrong_clock(monkeypatch, error_s):
     now_s = time.time()
-    monkeypatch.setattr("layerpool.coordinator.peers.get_unix_time_s", lambda: now_s + error_s)
+    monkeypatch.setattr(
+        "layerpool.coordinator.leadership.peers.get_unix_time_s", lambda: now_s + error_s
+    )
     peer = mock.Mock(report=mock.Mock(unix_time_s=now_s), reported_s=get_time_s())
     peers = mock.Mock(_get_live_peers=lambda: [("c1", peer), ("c2", peer)])
     assert PeerLinks.get_median_unix_time_s(peers) == pytest.approx(now_s, abs=60)

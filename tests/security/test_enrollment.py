@@ -11,7 +11,8 @@ import pytest
 from msgspec.structs import replace
 
 from layerpool import __version__
-from layerpool.coordinator.access import (
+from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.identity.access import (
     CreateToken,
     EnrollCoordinator,
     RevokeNode,
@@ -19,10 +20,9 @@ from layerpool.coordinator.access import (
     format_current_token,
     format_pool_token,
 )
-from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.node import open_node
-from layerpool.coordinator.policy import ModelIdentity
-from layerpool.coordinator.store_guard import ConfirmStore
+from layerpool.coordinator.storage.policy import ModelIdentity
+from layerpool.coordinator.storage.store_guard import ConfirmStore
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.schema import SCHEMA_KEY
 from layerpool.protocol.messages import PROTOCOL_VERSION

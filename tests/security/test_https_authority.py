@@ -12,9 +12,9 @@ from pathlib import Path
 import pytest
 
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.https import HttpsPort, list_declared_hosts
+from layerpool.coordinator.identity.https import HttpsPort, list_declared_hosts
 from layerpool.coordinator.node import open_node
-from layerpool.coordinator.policy import ModelIdentity
+from layerpool.coordinator.storage.policy import ModelIdentity
 from layerpool.security import certificates
 from layerpool.security.authority import create_pool_authority
 from layerpool.security.https import ServerCertificates, load_server_context

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import random
 
-from layerpool.coordinator import leadership
+from layerpool.coordinator.leadership import pipeline
 from layerpool.gateway.openai.parameters import CompletionBody
 from layerpool.protocol.draft_jobs import CONFIDENCE_LEVEL_COUNT, DraftResult, Proposal
 from layerpool.scheduler.scheduler import Scheduler
@@ -100,7 +100,7 @@ def add_drafts(monkeypatch, pool):
         monkeypatch.setattr(DraftPolicy, "update_costs", allow_all_drafts)
     if oracle.random.random() < 1 / 3:
         pool.change_settings(draft_model="oracle")
-        monkeypatch.setattr(leadership, "DraftProcess", functools.partial(DraftProcess, oracle))
+        monkeypatch.setattr(pipeline, "DraftProcess", functools.partial(DraftProcess, oracle))
     count_drafts(monkeypatch, pool)
 
 

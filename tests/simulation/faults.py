@@ -2,8 +2,8 @@
 
 import functools
 
-from layerpool.coordinator.control_state import DRAINED_PREFIX
-from layerpool.coordinator.lease import LEASE_TTL_S
+from layerpool.coordinator.storage.control_state import DRAINED_PREFIX
+from layerpool.coordinator.storage.lease import LEASE_TTL_S
 from layerpool.leader.settlement import SettlementStep
 from layerpool.ledger.layout import get_record_key
 from layerpool.protocol.plans import get_owners

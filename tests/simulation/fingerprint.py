@@ -16,7 +16,7 @@ from unittest import mock
 import msgspec
 from msgspec.structs import replace
 
-from layerpool.coordinator.leadership import PipelineLeader
+from layerpool.coordinator.leadership.pipeline import PipelineLeader
 from layerpool.environment import get_time_s
 from layerpool.leader.pipeline import PipelineController
 from layerpool.protocol.messages import Assignment

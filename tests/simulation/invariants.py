@@ -6,8 +6,8 @@ from unittest import mock
 
 import msgspec
 
-from layerpool.coordinator.control_state import LEADER_PREFIX
 from layerpool.coordinator.service import WORKER_RECONNECT_S
+from layerpool.coordinator.storage.control_state import LEADER_PREFIX
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.router import LEADERLESS_TIMEOUT_S

@@ -3,7 +3,7 @@
 import inspect
 import textwrap
 
-from layerpool.coordinator.leadership import PipelineLeader
+from layerpool.coordinator.leadership.pipeline import PipelineLeader
 from layerpool.gateway.router import Router
 from layerpool.leader.epochs import EpochManager
 from layerpool.ledger.committer import Committer

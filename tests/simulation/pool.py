@@ -7,8 +7,8 @@ from unittest import mock
 
 import msgspec
 
-from layerpool.coordinator.control_state import LAYOUT_KEY
-from layerpool.coordinator.lease import LEASE_TTL_S
+from layerpool.coordinator.storage.control_state import LAYOUT_KEY
+from layerpool.coordinator.storage.lease import LEASE_TTL_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.protocol.plans import PoolLayout
 from layerpool.scheduler import prefixes

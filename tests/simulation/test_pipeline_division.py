@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from layerpool.coordinator.division import LayoutManager
+from layerpool.coordinator.leadership.division import LayoutManager
 from layerpool.leader.takeover import Takeover
 from layerpool.planner.division.layout import ABSENCE_TIMEOUT_S, RESTART_TIMEOUT_S
 from layerpool.protocol.measurements import LayerCost

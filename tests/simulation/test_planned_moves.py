@@ -7,7 +7,7 @@ import random
 import msgspec
 import pytest
 
-from layerpool.coordinator.control_state import DRAINED_PREFIX
+from layerpool.coordinator.storage.control_state import DRAINED_PREFIX
 from layerpool.leader.members import Exclusion
 from layerpool.protocol.measurements import LayerCost
 from tests.simulation.clients import Client

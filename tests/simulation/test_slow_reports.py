@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from layerpool.coordinator import workers
+from layerpool.coordinator.membership import workers
 from tests.simulation.pool import SimulatedPool
 
 

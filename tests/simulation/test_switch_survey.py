@@ -7,7 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from layerpool.cli.tables import print_status
-from layerpool.coordinator import switch_survey
+from layerpool.coordinator.membership import switch_survey
 from layerpool.simulation.hardware import ONE_MACHINE
 from layerpool.simulation.run import start_run
 from layerpool.simulation.sweep.random_pools import set_memory_ratio

@@ -6,7 +6,7 @@ import shutil
 import msgspec
 import pytest
 
-from layerpool.coordinator.migration import copy_entries
+from layerpool.coordinator.storage.store_copy import copy_entries
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.etcd_client import EtcdClient
 from layerpool.store.interface import StoreUnavailableError

@@ -3,8 +3,8 @@
 import pytest
 
 from layerpool.configuration import ConfigurationError
-from layerpool.coordinator.beacon import open_beacon
 from layerpool.coordinator.config import load_coordinator_config
+from layerpool.coordinator.storage.beacon import open_beacon
 from layerpool.desktop.config import load_worker_config
 from layerpool.settings import Address
 from layerpool.transport.connection import CONNECTION_ERRORS

@@ -11,7 +11,7 @@ import msgspec
 import pytest
 
 import layerpool
-from layerpool.coordinator.policy import POLICY_KEY, PoolPolicy
+from layerpool.coordinator.storage.policy import POLICY_KEY, PoolPolicy
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.runner import (
     LEASE_PREFIX,

@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from layerpool.coordinator.control_state import LEDGER_KEY
+from layerpool.coordinator.storage.control_state import LEDGER_KEY
 from layerpool.gateway.openai.answer_parser import AnswerParser
 from layerpool.gateway.requests.records import RequestRecord
 from layerpool.ledger import layout

@@ -174,9 +174,9 @@ def run_coordinator(
     options["etcd_endpoints"] = [url for urls in etcd_endpoints or () for url in urls.split(",")]
     config = load_coordinator_config(config_path, options)
 
-    from layerpool.coordinator.policy import format_expiry, get_rolling_expiry_s
     from layerpool.coordinator.process import run_coordinator_process
     from layerpool.coordinator.state import STATE_FILE_NAME, AccessFile, read_coordinator_state
+    from layerpool.coordinator.storage.policy import format_expiry, get_rolling_expiry_s
     from layerpool.security.https import AUTHORITY_FILE_NAME
 
     if require_pool and not (
@@ -254,8 +254,8 @@ def create_token(
     ] = 24,
 ) -> None:
     """Print a new join token."""
-    from layerpool.coordinator.access import CreateToken
     from layerpool.coordinator.commands import call_local_coordinator
+    from layerpool.coordinator.identity.access import CreateToken
 
     path = _find_data_directory(config_path, data_directory, cluster)
     validity_s = 3600 * valid_hours or None
@@ -272,9 +272,9 @@ def list_tokens(
     from rich.console import Console
     from rich.table import Table
 
-    from layerpool.coordinator.access import AccessListing, ListAccess
     from layerpool.coordinator.commands import call_local_coordinator
-    from layerpool.coordinator.policy import format_expiry
+    from layerpool.coordinator.identity.access import AccessListing, ListAccess
+    from layerpool.coordinator.storage.policy import format_expiry
     from layerpool.security.authority import get_token_id
 
     path = _find_data_directory(config_path, data_directory, cluster)
@@ -308,8 +308,8 @@ def revoke_token(
     cluster: LocalClusterOption = None,
 ) -> None:
     """Refuse further enrollments with a token. Nodes that have enrolled stay in the pool."""
-    from layerpool.coordinator.access import RevokeToken
     from layerpool.coordinator.commands import call_local_coordinator
+    from layerpool.coordinator.identity.access import RevokeToken
 
     path = _find_data_directory(config_path, data_directory, cluster)
     asyncio.run(call_local_coordinator(path, RevokeToken(token_id), object))
@@ -323,8 +323,8 @@ def revoke_node(
     cluster: LocalClusterOption = None,
 ) -> None:
     """Remove a node from the pool. Only a token created afterwards enrolls that name again."""
-    from layerpool.coordinator.access import RevokeNode
     from layerpool.coordinator.commands import call_local_coordinator
+    from layerpool.coordinator.identity.access import RevokeNode
 
     path = _find_data_directory(config_path, data_directory, cluster)
     if not asyncio.run(call_local_coordinator(path, RevokeNode(name), bool)):
@@ -342,7 +342,7 @@ def back_up_pool(
     cluster: LocalClusterOption = None,
 ) -> None:
     """Save the pool's state and certificate authority, while it serves."""
-    from layerpool.coordinator.backup import write_backup
+    from layerpool.coordinator.administration.backup import write_backup
 
     asyncio.run(
         write_backup(_find_data_directory(config_path, data_directory, cluster), backup_path)
@@ -363,8 +363,8 @@ def restore_pool(
     ] = False,
 ) -> None:
     """Restore a backup into an empty data directory, with --replace or --trial."""
-    from layerpool.coordinator.backup import restore_backup
-    from layerpool.coordinator.ownership import inherit_directory_owner
+    from layerpool.coordinator.administration.backup import restore_backup
+    from layerpool.coordinator.administration.ownership import inherit_directory_owner
 
     if is_replacement == is_trial:
         raise LayerpoolError(
@@ -390,7 +390,7 @@ def confirm_store(
 ) -> None:
     """Confirm that the running coordinator's store is current, while no worker can."""
     from layerpool.coordinator.commands import call_local_coordinator
-    from layerpool.coordinator.store_guard import ConfirmStore
+    from layerpool.coordinator.storage.store_guard import ConfirmStore
 
     path = _find_data_directory(config_path, data_directory, cluster)
     asyncio.run(call_local_coordinator(path, ConfirmStore(is_replacement), object))
@@ -409,7 +409,7 @@ def change_model(
     cluster: LocalClusterOption = None,
 ) -> None:
     """Switch the pool to another model. Keys and enrolled nodes stay; running requests end."""
-    from layerpool.coordinator.model_change import request_model_change
+    from layerpool.coordinator.administration.model_change import request_model_change
 
     path = _find_data_directory(config_path, data_directory, cluster)
     identity = asyncio.run(request_model_change(path, model))

@@ -11,32 +11,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
-from layerpool.coordinator.access import AccessService
-from layerpool.coordinator.backup import (
+from layerpool.coordinator.administration.backup import (
     PrepareBackup,
     delete_stale_snapshots,
     prepare_backup,
     release_etcd_for_restore,
 )
-from layerpool.coordinator.beacon import open_beacon
-from layerpool.coordinator.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.etcd.maintenance import EtcdMaintenance
-from layerpool.coordinator.etcd.member import EtcdMember
-from layerpool.coordinator.etcd.peer_list import PeerList
-from layerpool.coordinator.etcd.process import get_client_url
-from layerpool.coordinator.etcd.rollback import RollbackDetector
-from layerpool.coordinator.https import list_declared_hosts
-from layerpool.coordinator.migration import copy_to_etcd
-from layerpool.coordinator.name_holder import NameRegistration
-from layerpool.coordinator.node_directory import load_workers
-from layerpool.coordinator.policy import (
-    ModelIdentity,
-    PolicyCache,
-    PoolPolicy,
-)
-from layerpool.coordinator.pool_store import open_pool_store
+from layerpool.coordinator.identity.access import AccessService
+from layerpool.coordinator.identity.bootstrap import resolve_state, select_store_kind
+from layerpool.coordinator.identity.https import list_declared_hosts
+from layerpool.coordinator.identity.name_holder import NameRegistration
+from layerpool.coordinator.membership.node_directory import load_workers
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import (
     POLICY_FILE_NAME,
@@ -45,7 +32,20 @@ from layerpool.coordinator.state import (
     CoordinatorState,
     StoreKind,
 )
-from layerpool.coordinator.store_guard import ConfirmStore, StoreGuard
+from layerpool.coordinator.storage.beacon import open_beacon
+from layerpool.coordinator.storage.etcd.maintenance import EtcdMaintenance
+from layerpool.coordinator.storage.etcd.member import EtcdMember
+from layerpool.coordinator.storage.etcd.peer_list import PeerList
+from layerpool.coordinator.storage.etcd.process import get_client_url
+from layerpool.coordinator.storage.etcd.rollback import RollbackDetector
+from layerpool.coordinator.storage.policy import (
+    ModelIdentity,
+    PolicyCache,
+    PoolPolicy,
+)
+from layerpool.coordinator.storage.pool_store import open_pool_store
+from layerpool.coordinator.storage.store_copy import copy_to_etcd
+from layerpool.coordinator.storage.store_guard import ConfirmStore, StoreGuard
 from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.etcd_history import convert_member_files

@@ -15,19 +15,20 @@ from pathlib import Path
 
 import msgspec
 
-from layerpool.coordinator.access import format_current_token
-from layerpool.coordinator.address_change import wait_for_address_change
-from layerpool.coordinator.config import CoordinatorConfig
-from layerpool.coordinator.drafter.source import open_draft_model
-from layerpool.coordinator.https import HttpsPort, get_api_url, load_office_context
-from layerpool.coordinator.model_change import (
+from layerpool.coordinator.administration.model_change import (
     has_pool_model,
     identify_model,
     prepare_pool_model,
     read_lease_condition,
     wait_for_model_change,
 )
-from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.drafter.source import open_draft_model
+from layerpool.coordinator.identity.access import format_current_token
+from layerpool.coordinator.identity.address_change import wait_for_address_change
+from layerpool.coordinator.identity.https import HttpsPort, get_api_url, load_office_context
+from layerpool.coordinator.membership.witnesses import WitnessService
+from layerpool.coordinator.model_files.model_source import open_or_import_model
 from layerpool.coordinator.node import (
     CoordinatorNode,
     open_node,
@@ -40,7 +41,6 @@ from layerpool.coordinator.state import (
     AccessFile,
     read_access_file,
 )
-from layerpool.coordinator.witnesses import WitnessService
 from layerpool.desktop.discovery import announce_coordinator
 from layerpool.desktop.disk import describe_disk_error
 from layerpool.desktop.mounts import check_mounts

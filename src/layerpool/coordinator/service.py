@@ -7,7 +7,36 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterable
 
-from layerpool.coordinator.control_state import (
+from layerpool.coordinator.leadership.division import LayoutManager
+from layerpool.coordinator.leadership.ledger_host import LedgerHost
+from layerpool.coordinator.leadership.peers import PeerLinks
+from layerpool.coordinator.leadership.pipeline import Gateway, PipelineLeader
+from layerpool.coordinator.leadership.search_budget import SearchBudget
+from layerpool.coordinator.membership.node_directory import NodeDirectory
+from layerpool.coordinator.membership.switch_survey import SwitchSurveyor
+from layerpool.coordinator.membership.witnesses import WitnessService
+from layerpool.coordinator.membership.workers import WorkerRegistry, WorkerSession
+from layerpool.coordinator.model_files.layer_files import LayerFileMonitor
+from layerpool.coordinator.samplers.pool import SamplerPool
+from layerpool.coordinator.status.diagnosis import USABLE_STATES
+from layerpool.coordinator.status.model_probes import ModelProbes
+from layerpool.coordinator.status.monitor import (
+    PoolMonitor,
+    get_isolated_names,
+    refine_pipeline_state,
+)
+from layerpool.coordinator.status.observation import (
+    describe_cutover,
+    describe_outage,
+    list_key_conditions,
+    list_pool_conditions,
+    measure_pool,
+    sum_first_token_waits,
+)
+from layerpool.coordinator.status.risks import add_risks
+from layerpool.coordinator.status.silence import WORKER_RECONNECT_S, SilenceFilter
+from layerpool.coordinator.status.switch_status import add_switches
+from layerpool.coordinator.storage.control_state import (
     CONTROL_PREFIX,
     COORDINATOR_PREFIX,
     DRAINED_PREFIX,
@@ -19,32 +48,7 @@ from layerpool.coordinator.control_state import (
     get_leader_key,
     get_plan_prefix,
 )
-from layerpool.coordinator.diagnosis import USABLE_STATES
-from layerpool.coordinator.division import LayoutManager
-from layerpool.coordinator.layer_files import LayerFileMonitor
-from layerpool.coordinator.leadership import Gateway, PipelineLeader
-from layerpool.coordinator.lease import Lease, LeaseCondition
-from layerpool.coordinator.ledger_host import LedgerHost
-from layerpool.coordinator.model_probes import ModelProbes
-from layerpool.coordinator.monitor import PoolMonitor, get_isolated_names, refine_pipeline_state
-from layerpool.coordinator.node_directory import NodeDirectory
-from layerpool.coordinator.observation import (
-    describe_cutover,
-    describe_outage,
-    list_key_conditions,
-    list_pool_conditions,
-    measure_pool,
-    sum_first_token_waits,
-)
-from layerpool.coordinator.peers import PeerLinks
-from layerpool.coordinator.risks import add_risks
-from layerpool.coordinator.samplers.pool import SamplerPool
-from layerpool.coordinator.search_budget import SearchBudget
-from layerpool.coordinator.silence import WORKER_RECONNECT_S, SilenceFilter
-from layerpool.coordinator.switch_status import add_switches
-from layerpool.coordinator.switch_survey import SwitchSurveyor
-from layerpool.coordinator.witnesses import WitnessService
-from layerpool.coordinator.workers import WorkerRegistry, WorkerSession
+from layerpool.coordinator.storage.lease import Lease, LeaseCondition
 from layerpool.desktop.pool_limits import PoolLimits, decode_pool_limits, encode_pool_limits
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import (

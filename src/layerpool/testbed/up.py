@@ -9,9 +9,9 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
-from layerpool.coordinator.model_source import find_current_import, open_or_import_model
-from layerpool.coordinator.policy import PolicyCache
+from layerpool.coordinator.model_files.model_source import find_current_import, open_or_import_model
 from layerpool.coordinator.state import POLICY_FILE_NAME
+from layerpool.coordinator.storage.policy import PolicyCache
 from layerpool.errors import LayerpoolError
 from layerpool.models.files import MANIFEST_FILE_NAME, check_output_directory, read_manifest
 from layerpool.settings import DEFAULT_HTTP_PORT

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.model_files.model_source import open_or_import_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import tokenizer_files
 from layerpool.models.llama.settings import parse_settings

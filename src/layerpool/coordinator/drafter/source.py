@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from pathlib import Path
 
-from layerpool.coordinator.model_source import open_or_import_model
+from layerpool.coordinator.model_files.model_source import open_or_import_model
 from layerpool.models.directory import ModelDirectory
 from layerpool.models.files import ModelError
 from layerpool.models.interface import Model

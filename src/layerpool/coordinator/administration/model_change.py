@@ -1,0 +1,213 @@
+"""Replaces the model of a pool, and keeps its keys, nodes and stored requests.
+
+The policy names the new model and marks the plans as stale. Each coordinator then stops serving,
+which ends its lease, but keeps its etcd member. When no lease is left, the plans are deleted and
+the coordinators serve the new model. Only a coordinator with the pool's model gets a new lease.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+from pathlib import Path
+
+import msgspec
+
+from layerpool.coordinator.administration.ownership import inherit_directory_owner
+from layerpool.coordinator.commands import call_local_coordinator
+from layerpool.coordinator.config import CoordinatorConfig
+from layerpool.coordinator.identity.access import ChangeModel
+from layerpool.coordinator.model_files.model_source import open_or_import_model, pin_source
+from layerpool.coordinator.state import POLICY_FILE_NAME, read_coordinator_state
+from layerpool.coordinator.storage.control_state import (
+    LAYOUT_KEY,
+    get_plan_key,
+    get_planner_key,
+    read_control_state,
+)
+from layerpool.coordinator.storage.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
+from layerpool.coordinator.storage.pool_store import open_pool_store
+from layerpool.errors import LayerpoolError
+from layerpool.models.directory import ModelDirectory
+from layerpool.models.interface import Model, ModelManifest
+from layerpool.protocol.plans import PoolLayout
+from layerpool.security.files import decode_document
+from layerpool.security.rpc import CoordinatorUnavailableError
+from layerpool.store.interface import Store, StoreUnavailableError
+
+POLL_INTERVAL_S = 0.1
+LOAD_RETRY_DELAY_S = 10.0
+SECOND_IMPORTS_DIRECTORY = "models/second"
+
+logger = logging.getLogger(__name__)
+
+
+def identify_model(model: Model) -> ModelIdentity:
+    manifest = model.manifest
+    return ModelIdentity(
+        manifest.name,
+        manifest.digest,
+        model.tokenizer_digest,
+        manifest.revision,
+        manifest.max_context_tokens,
+        model.original_tokenizer_digest if isinstance(model, ModelDirectory) else "",
+        msgspec.json.encode(manifest.config).decode(),
+    )
+
+
+async def request_model_change(data_directory: Path, source: str) -> ModelIdentity:
+    """Import `source`, and make it the model of a running pool or of a stopped one on SQLite."""
+    state = read_coordinator_state(data_directory)
+    with inherit_directory_owner(data_directory):
+        directory = open_or_import_model(source, data_directory, applies_config=True)
+    directory.tokenizer.check_template()
+    model = identify_model(directory)
+    source = pin_source(source, model.revision)
+    try:
+        await call_local_coordinator(data_directory, ChangeModel(model, source), object)
+    except CoordinatorUnavailableError:
+        if state.store_kind != "sqlite":
+            raise
+        with inherit_directory_owner(data_directory):
+            async with open_pool_store(data_directory) as store:
+                policies = PolicyCache(data_directory / POLICY_FILE_NAME)
+                await policies.update_policy(
+                    store, lambda policy: policy.change_model(model, source)
+                )
+    return model
+
+
+async def read_lease_condition(store: Store, model: Model) -> dict[str, int] | None:
+    """Implements `LeaseCondition`: the stored policy names `model`, and has not changed since."""
+    if (entry := await store.get(POLICY_KEY)) is None:
+        return None
+    policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
+    return {POLICY_KEY: entry.revision} if policy.can_serve(identify_model(model)) else None
+
+
+async def wait_for_model_change(
+    config: CoordinatorConfig, policies: PolicyCache, model: Model
+) -> None:
+    identity = identify_model(model)
+    while (policy := policies.current) is None or _is_pool_model(config, policy, model, identity):
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def has_pool_model(
+    config: CoordinatorConfig, store: Store, policies: PolicyCache, model: Model
+) -> bool:
+    """Implements `ModelCheck`."""
+    policy = await policies.refresh_policy(store)
+    return _is_pool_model(config, policy, model, identify_model(model))
+
+
+def _is_pool_model(
+    config: CoordinatorConfig, policy: PoolPolicy, model: Model, identity: ModelIdentity
+) -> bool:
+    has_same_manifest = _get_pool_manifest(config, policy, model) == model.manifest
+    return policy.can_serve(identity) and has_same_manifest
+
+
+async def prepare_pool_model(
+    config: CoordinatorConfig, store: Store, policies: PolicyCache, model: ModelDirectory
+) -> ModelDirectory:
+    """Return the pool's model once it can be served; that is `model` unless it was replaced."""
+    if policies.current is not None:
+        model = await asyncio.to_thread(_match_pool_tokenizer, model, policies.current)
+    identity = identify_model(model)
+    while (policy := policies.current) is not None and not policy.can_serve(identity):
+        if policy.has_stale_plans:
+            with contextlib.suppress(StoreUnavailableError):
+                await _delete_stale_plans(store)
+                await policies.refresh_policy(store)
+            await asyncio.sleep(POLL_INTERVAL_S)
+            continue
+        logger.warning(
+            "the pool's model was changed from %s to %s; loading it, and ignoring --model %s",
+            identity.name,
+            policy.model_source,
+            config.model,
+        )
+        try:
+            model = await asyncio.to_thread(_load_model, config, policy)
+            identity = identify_model(model)
+        except (LayerpoolError, OSError) as error:
+            logger.error(
+                "this coordinator serves nothing until it has the pool's model: %s; copy the model "
+                "to %s, or restart with a --model that names a copy",
+                error,
+                policy.model_source,
+            )
+            await asyncio.sleep(LOAD_RETRY_DELAY_S)
+    if policy and (manifest := _get_pool_manifest(config, policy, model)) != model.manifest:
+        logger.warning(
+            "serving %s as %s with a context of %d tokens; `layerpool change-model` changes both",
+            model.path,
+            manifest.name,
+            manifest.max_context_tokens,
+        )
+        model.manifest = manifest
+    return model
+
+
+def _get_pool_manifest(
+    config: CoordinatorConfig, policy: PoolPolicy, model: Model
+) -> ModelManifest:
+    """Give `model` the pool's name, context and costs, none of which affects a token."""
+    manifest = model.manifest
+    name = policy.model_name if policy.model_context_tokens else manifest.name
+    token_count = policy.model_context_tokens or manifest.max_context_tokens
+    token_count = min(token_count, config.max_context_tokens or token_count)
+    if policy.model_config_json:
+        config_values = msgspec.json.decode(policy.model_config_json)
+        manifest = msgspec.structs.replace(manifest, config=config_values)
+    return msgspec.structs.replace(manifest, name=name, max_context_tokens=token_count)
+
+
+def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDirectory:
+    """A pool that has the checkpoint's original tokenizer keeps it, and so its prompts."""
+    if policy.model.is_same_model(identify_model(model)):
+        return model
+    original = ModelIdentity("", model.manifest.digest, model.original_tokenizer_digest)
+    if not policy.model.is_same_model(original):
+        return model
+    logger.warning(
+        "the pool's tokenizer lacks settings of tokenizer_config.json; to apply them, run "
+        "`layerpool model import`, and `layerpool change-model` with its directory"
+    )
+    return model.restore_original_tokenizer()
+
+
+def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory:
+    source, data_directory = policy.model_source, Path(config.data_directory)
+    model = open_or_import_model(source, data_directory, allows_original_tokenizer=True)
+    model = _match_pool_tokenizer(model, policy)
+    is_same_model = policy.model.is_same_model(identify_model(model))
+    if not is_same_model and model.manifest.digest == policy.model_digest:
+        # An import with the original tokenizer counts as current, but the pool has the other one.
+        model = open_or_import_model(
+            source, data_directory / SECOND_IMPORTS_DIRECTORY, applies_config=True
+        )
+    if not policy.model.is_same_model(identify_model(model)):
+        raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
+    return model
+
+
+async def _delete_stale_plans(store: Store) -> None:
+    """Do nothing while a coordinator has a lease, or if another one has finished this step."""
+    entry = await store.get(POLICY_KEY)
+    assert entry is not None
+    policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
+    state = await read_control_state(store)
+    if not policy.has_stale_plans or state.coordinators:
+        return
+    condition = {POLICY_KEY: entry.revision}
+    for pipeline_id in state.layout.pipelines:
+        await store.commit({}, [get_plan_key(pipeline_id), get_planner_key(pipeline_id)], condition)
+    policy.has_stale_plans = False
+    layout = PoolLayout(
+        version=state.layout.version + 1, next_pipeline_id=state.layout.next_pipeline_id
+    )
+    puts = {POLICY_KEY: msgspec.json.encode(policy), LAYOUT_KEY: msgspec.json.encode(layout)}
+    await store.commit(puts, (), condition)

@@ -1,0 +1,1 @@
+"""Enrollment, certificates and tokens, and a coordinator's own name and address."""

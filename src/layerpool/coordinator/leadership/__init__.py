@@ -1,0 +1,1 @@
+"""Divides the pool into pipelines, and runs their leaders and the request ledger."""

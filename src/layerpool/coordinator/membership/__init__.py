@@ -1,0 +1,1 @@
+"""The pool's workers: their control connections, stored records, names and switches."""

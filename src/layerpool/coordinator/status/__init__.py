@@ -1,0 +1,1 @@
+"""Describes the pool's health: nodes, outages and their causes, risks and history."""
