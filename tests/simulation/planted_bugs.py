@@ -14,10 +14,10 @@ from layerpool.protocol.routes import Route
 from layerpool.scheduler import prefixes
 from layerpool.scheduler.sequences import Sequence
 from layerpool.scheduler.table import SequenceTable
-from layerpool.worker.cache import follower as cache_follower
 from layerpool.worker.cache import updates as cache_updates
 from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.node import WorkerNode
+from layerpool.worker.replication import follower as cache_follower
 
 
 def replace_source(monkeypatch, owner, method_name, old_text, new_text):

@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from layerpool.leader.reconciler import Reconciler
 from layerpool.protocol.epochs import Verdict
 from layerpool.protocol.messages import CacheUpdate
-from layerpool.worker.cache.publisher import CachePublisher
-from layerpool.worker.cache.updates import get_written_segments, read_segments
+from layerpool.worker.cache.updates import read_segments
+from layerpool.worker.jobs import get_written_segments
+from layerpool.worker.replication.publisher import CachePublisher
 
 SOURCE_DURATION_S = 2.0
 DELIVERY_DELAYS_S = (0.0, 0.3, 1.0, 4.0)

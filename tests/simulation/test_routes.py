@@ -19,8 +19,8 @@ from layerpool.scheduler import delays, prompt_route
 from layerpool.scheduler.handover import HandoverTable
 from layerpool.simulation.clock import InvariantError
 from layerpool.worker.cache.cache_set import CacheSet
-from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.deferral import SlowdownDetector
+from layerpool.worker.replication.publisher import CachePublisher
 from tests.scheduler.pipeline import change_capacity
 from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool

@@ -9,7 +9,7 @@ from layerpool.protocol.messages import TrafficClass
 from layerpool.scheduler import delays
 from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.simulation.clock import InvariantError
-from layerpool.worker.cache.follower import CacheFollower
+from layerpool.worker.replication.follower import CacheFollower
 from tests.simulation import planted_bugs, scattering
 from tests.simulation.faults import FaultInjector
 from tests.simulation.pool import START_TIMEOUT_S, STEP_S, SimulatedPool

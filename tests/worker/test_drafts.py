@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from layerpool.models.interface import SamplingParameters
 from layerpool.protocol.messages import AcceptedDraft, CacheSegment, Microbatch, Revocation, Row
-from layerpool.worker.cache.updates import get_written_segments, read_segments
+from layerpool.worker.cache.updates import read_segments
+from layerpool.worker.jobs import get_written_segments
 from tests.worker.test_execution_order import LAYER_COUNT, Worker
 from tests.worker.test_fence import SEQUENCE_ID, create_assignment
 

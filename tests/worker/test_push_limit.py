@@ -3,7 +3,7 @@
 import math
 
 from layerpool.protocol.plans import Holding
-from layerpool.worker.cache.push_limit import MAX_FULL_SUSPENSION_S, PushLimiter
+from layerpool.worker.replication.push_limit import MAX_FULL_SUSPENSION_S, PushLimiter
 
 LINK_BYTES_PER_S = 1000
 FULL_WINDOW_COUNT = 4  # before a suspension

@@ -24,13 +24,13 @@ from layerpool.settings import Address
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.transport.tasks import TaskSet
-from layerpool.worker.cache import follower as cache_follower
-from layerpool.worker.cache.follower import CacheFollower
 from layerpool.worker.cache.paged import PagedCache
-from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.cache.updates import apply_segments, split_segment
 from layerpool.worker.jobs import Job
 from layerpool.worker.node import WorkerNode
+from layerpool.worker.replication import follower as cache_follower
+from layerpool.worker.replication.follower import CacheFollower
+from layerpool.worker.replication.publisher import CachePublisher
 from tests.transport.test_endpoint import TIMEOUT_S, create_credentials
 
 ENTRY_BYTES = 1024

@@ -4,7 +4,8 @@ import numpy as np
 
 from layerpool.protocol.messages import CacheSegment, CacheUpdate, LiveSequences, Microbatch, Row
 from layerpool.worker.cache.paged import PagedCache
-from layerpool.worker.cache.updates import apply_segments, get_written_segments, read_segments
+from layerpool.worker.cache.updates import apply_segments, read_segments
+from layerpool.worker.jobs import get_written_segments
 from tests.worker.test_execution_order import LAYER_COUNT, Worker
 
 PARENT_ID, CHILD_ID = 1, 2

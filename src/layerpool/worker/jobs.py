@@ -5,6 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import groupby
 
 import numpy as np
 
@@ -19,9 +20,10 @@ from layerpool.models.interface import (
     YieldCallback,
 )
 from layerpool.models.sampling import sample_rows
-from layerpool.protocol.messages import Microbatch
+from layerpool.protocol.messages import CacheSegment, Microbatch
 from layerpool.worker.cache.drafts import DraftTable
 from layerpool.worker.cache.paged import LayerCache
+from layerpool.worker.cache.updates import select_rows
 
 
 @dataclass(eq=False)
@@ -89,6 +91,28 @@ class Job:
             or (row.prefix and any(length > starts.get(key, length) for key, length in row.prefix))
             for row in microbatch.rows
         )
+
+
+def get_written_segments(job: Job) -> list[CacheSegment]:
+    """Return the entries that `job` added, without those that it only recomputed."""
+    sequence_ids = [row.sequence_id for row in job.microbatch.rows]
+    starts = job.layout.start_positions - job.prefix_lengths - job.accepted_counts
+    ends = job.known_ends
+
+    def get_starts(layer: int) -> list[int] | None:
+        lengths = job.present_lengths[layer - job.microbatch.next_layer]
+        if lengths is None:
+            return None
+        new_starts: list[int] = np.maximum(lengths - job.prefix_lengths, starts).tolist()
+        return new_starts
+
+    segments = []
+    for new_starts, layers in groupby(range(job.microbatch.next_layer, job.end_layer), get_starts):
+        positions = new_starts or starts.tolist()
+        counts = ends - positions
+        segment = CacheSegment(list(layers), sequence_ids, positions, counts.tolist())
+        segments.append(select_rows(segment, counts > 0) if new_starts else segment)
+    return [segment for segment in segments if segment.sequence_ids]
 
 
 def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallback | None) -> None:

@@ -24,10 +24,8 @@ from layerpool.transport.connection import Connection
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.transport.tasks import TaskSet, align_delay_s
-from layerpool.worker.cache.follower import CacheFollower
 from layerpool.worker.cache.page_population import PagePopulator
 from layerpool.worker.cache.paged import PagedCache
-from layerpool.worker.cache.publisher import CachePublisher
 from layerpool.worker.executor import Executor
 from layerpool.worker.host import Host
 from layerpool.worker.jobs import Job
@@ -36,6 +34,8 @@ from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.probes.link_monitor import LinkMonitor
 from layerpool.worker.probes.model import run_model_probe
+from layerpool.worker.replication.follower import CacheFollower
+from layerpool.worker.replication.publisher import CachePublisher
 from layerpool.worker.residence import record_arrival, record_departure
 from layerpool.worker.time_use import TimeUse
 from layerpool.worker.weights.disk import WeightDisk

@@ -1,1 +1,1 @@
-"""The paged cache of a worker, and its replication."""
+"""The paged cache of a worker, and the segments in which its entries are copied."""

@@ -7,18 +7,22 @@ there, so a rejected one needs no removal. See docs/speculation.md.
 from __future__ import annotations
 
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple, Protocol
 from weakref import WeakSet
 
+from layerpool.models.interface import IndexArray
 from layerpool.protocol.messages import AcceptedDraft
 
-if TYPE_CHECKING:
-    from layerpool.worker.cache.paged import LayerCache
+
+class LayerLengths(Protocol):
+    """The part of a `LayerCache` that an accepted draft changes."""
+
+    lengths: IndexArray
 
 
 class _Draft(NamedTuple):
     start: int  # in the sequence's own extent. Between two fences, it identifies the draft.
-    layer_caches: WeakSet[LayerCache]  # a dropped layer must free its memory
+    layer_caches: WeakSet[LayerLengths]  # a dropped layer must free its memory
 
 
 class DraftTable:
@@ -28,7 +32,7 @@ class DraftTable:
         self._indexes = indexes  # by sequence id
         self._drafts: dict[int, _Draft] = {}  # by sequence index
 
-    def record_draft(self, index: int, start: int, layer_caches: Iterable[LayerCache]) -> None:
+    def record_draft(self, index: int, start: int, layer_caches: Iterable[LayerLengths]) -> None:
         """A job has written the entries of a draft from the position `start` on."""
         if index not in self._drafts or self._drafts[index].start != start:
             self._drafts[index] = _Draft(start, WeakSet())

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection, Iterable, Iterator
 from functools import reduce
-from itertools import chain, compress, groupby
+from itertools import chain, compress
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,7 +14,6 @@ from layerpool.protocol.messages import CacheSegment
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.worker.cache.paged import CacheInUseError, LayerCache, PagedCache
-from layerpool.worker.jobs import Job
 
 LENGTH_TYPE = np.dtype("<i4")
 
@@ -65,28 +64,6 @@ def merge_segments(segments: Iterable[CacheSegment]) -> list[CacheSegment]:
         entry[0].token_counts.extend(segment.token_counts)
         entry[1].update(segment.sequence_ids)
     return merged
-
-
-def get_written_segments(job: Job) -> list[CacheSegment]:
-    """Return the entries that `job` added, without those that it only recomputed."""
-    sequence_ids = [row.sequence_id for row in job.microbatch.rows]
-    starts = job.layout.start_positions - job.prefix_lengths - job.accepted_counts
-    ends = job.known_ends
-
-    def get_starts(layer: int) -> list[int] | None:
-        lengths = job.present_lengths[layer - job.microbatch.next_layer]
-        if lengths is None:
-            return None
-        new_starts: list[int] = np.maximum(lengths - job.prefix_lengths, starts).tolist()
-        return new_starts
-
-    segments = []
-    for new_starts, layers in groupby(range(job.microbatch.next_layer, job.end_layer), get_starts):
-        positions = new_starts or starts.tolist()
-        counts = ends - positions
-        segment = CacheSegment(list(layers), sequence_ids, positions, counts.tolist())
-        segments.append(select_rows(segment, counts > 0) if new_starts else segment)
-    return [segment for segment in segments if segment.sequence_ids]
 
 
 def read_segments(

@@ -37,15 +37,15 @@ from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import Priority
 from layerpool.transport.tasks import TaskSet, align_delay_s, run_concurrently, wait_for_event
-from layerpool.worker.cache.backlog import Backlog, PullTracker
-from layerpool.worker.cache.publisher import (
+from layerpool.worker.cache.updates import decode_lengths
+from layerpool.worker.node import WorkerNode
+from layerpool.worker.replication.backlog import Backlog, PullTracker
+from layerpool.worker.replication.publisher import (
     CATCH_UP_COPY_DELAY_S,
     LATE_COPY_DELAY_S,
     wait_for_verdict,
 )
-from layerpool.worker.cache.push_limit import PushLimiter
-from layerpool.worker.cache.updates import decode_lengths
-from layerpool.worker.node import WorkerNode
+from layerpool.worker.replication.push_limit import PushLimiter
 
 POLL_INTERVAL_S = 1.0
 """Also the time for which entries that one writer has received from another count as in transit."""

@@ -30,12 +30,11 @@ from layerpool.transport.tasks import align_delay_s, run_concurrently, wait_for_
 from layerpool.worker.cache.updates import (
     count_segment_entries,
     encode_lengths,
-    get_written_segments,
     merge_segments,
     read_segments,
     split_segment,
 )
-from layerpool.worker.jobs import Job
+from layerpool.worker.jobs import Job, get_written_segments
 from layerpool.worker.node import WorkerNode
 
 EPOCH_POLL_INTERVAL_S = 0.005
