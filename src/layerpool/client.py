@@ -93,7 +93,10 @@ class KeyedRequester:
             raise
 
     async def _get_context(self, session: aiohttp.ClientSession, url: str) -> ssl.SSLContext | bool:
-        """Concurrent first requests share one probe, instead of three handshakes each."""
+        """Return the TLS context for `url`, or True if the system trusts its certificate.
+
+        Concurrent first requests share one probe, instead of three handshakes each.
+        """
         async with self._context_locks[url]:
             if url not in self._contexts:
                 try:
@@ -136,7 +139,10 @@ class KeyedRequester:
 
 @functools.cache
 def _create_pool_context(authority_pem: str) -> ssl.SSLContext:
-    """The authority signs only the pool's coordinators, so any address or name of one is valid."""
+    """Return a TLS context that trusts `authority_pem` and checks no host name.
+
+    The authority signs only the pool's coordinators, so any address or name of one is valid.
+    """
     context = ssl.create_default_context(cadata=authority_pem)
     context.check_hostname = False
     return context

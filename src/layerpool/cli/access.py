@@ -89,7 +89,10 @@ class PoolAccess:
 def find_pool(
     urls: list[str] | None, key: str | None, cluster_path: Path | None, is_admin: bool = True
 ) -> PoolAccess:
-    """Explicit values win. The default file's key is never sent to a URL from elsewhere."""
+    """Return the pool's URLs and key, from the arguments or an access file.
+
+    Explicit values win. The default file's key is never sent to a URL from elsewhere.
+    """
     if cluster_path is not None or not urls:
         cluster_path = cluster_path or _find_default_access_file()
         file = _read_access_file(cluster_path)
@@ -151,7 +154,10 @@ def _find_default_access_file() -> Path:
 
 
 def _is_launcher_stopped(state_directory: Path) -> bool:
-    """False for a directory that only holds a copy of another machine's cluster.json."""
+    """Return whether a launcher has run in `state_directory`, and has exited.
+
+    The result is False if the directory only holds a copy of another machine's cluster.json.
+    """
     from filelock import FileLock
 
     if not (state_directory / "launcher.json").exists():

@@ -74,7 +74,10 @@ class BatchClient:
         earlier_ids = [batch["id"] for batch in await self.list_batches()]
 
         async def submit_to(url: str) -> Batch:
-            """An attempt whose answer was lost may have created the batch."""
+            """Return an existing batch with this input at `url`, or else create one.
+
+            An attempt whose answer was lost may have created the batch.
+            """
             for batch in await self._list_batches(url):
                 has_only_errors = batch["error_file_id"] and not batch["output_file_id"]
                 is_excluded = batch["id"] in earlier_ids and (

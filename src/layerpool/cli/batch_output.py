@@ -65,7 +65,7 @@ class ResultFiles:
                 path.unlink()
 
     def report_results(self, batch: Batch) -> None:
-        """Raises `LayerpoolError` if the batch has ended without an answer for each line."""
+        """Print the result files. Raise `LayerpoolError` if an ended batch lacks an answer."""
         counts = batch["request_counts"]
         if batch["status"] not in ENDED_STATUSES:
             typer.echo(format_progress(batch))

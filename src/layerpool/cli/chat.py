@@ -80,7 +80,10 @@ def _read_message() -> str | None:
 
 
 async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int) -> str:
-    """Applies `max_tokens` here: the pool would refuse it once fewer context tokens are free."""
+    """Print the answer as it streams, and return its text.
+
+    `max_tokens` applies here: the pool would refuse it once fewer context tokens are free.
+    """
     from layerpool.client import AsyncClient
 
     texts = []

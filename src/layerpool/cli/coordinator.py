@@ -39,7 +39,10 @@ logger = logging.getLogger(__name__)
 
 
 def _check_single_model(models: list[str] | None) -> list[str] | None:
-    """An option that is not a list would keep only its last value."""
+    """Raise `LayerpoolError` if --model has different values.
+
+    An option that is not a list would keep only its last value.
+    """
     if models and len(set(models)) > 1:
         raise LayerpoolError(
             f"--model has the values {' and '.join(map(repr, models))}, but a pool serves one "

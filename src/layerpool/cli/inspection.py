@@ -28,7 +28,10 @@ def print_inspection(
     is_estimate_required: bool,
     as_json: bool,
 ) -> None:
-    """Without `is_estimate_required`, the reason for a missing estimate is a line, not an error."""
+    """Print `inspection` and a speed estimate.
+
+    Without `is_estimate_required`, the reason for a missing estimate is a line, not an error.
+    """
     if not as_json:
         _print_lines(inspection.lines)
     estimate, reason = None, ""

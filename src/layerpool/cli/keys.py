@@ -58,7 +58,7 @@ def _collect_settings(context: typer.Context) -> dict[str, Any]:
 
 
 def _find_key_id(pool: PoolAccess, name_or_id: str) -> str:
-    """Stored keys may share a name."""
+    """Return the id of the key with this id or name. Stored keys may share a name."""
     rows = pool.send_request("GET", "/admin/keys?usage=false")["keys"]
     if any(row["id"] == name_or_id for row in rows):
         return name_or_id

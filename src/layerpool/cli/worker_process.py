@@ -64,7 +64,10 @@ async def _enroll_worker(
 async def _resolve_name_conflict(
     config: WorkerConfig, worker: Worker, name: str, addresses: CoordinatorAddresses
 ) -> None:
-    """Otherwise the worker keeps retrying, and logs the refusal, which names the remedy."""
+    """After a name conflict, enroll under another name if the name is not configured.
+
+    Otherwise the worker keeps retrying, and logs the refusal, which names the remedy.
+    """
     await worker.name_conflict.wait()
     if config.name is None:
         try:
@@ -167,7 +170,7 @@ async def _serve_model(
             worker.add_coordinator_address(address)
 
     def apply_pool_limits(content: bytes) -> None:
-        """At once, so that a worker that connects during a pause is offered no layers."""
+        """Apply the limits at once, so that a worker that connects in a pause gets no layers."""
         sampler.set_pool_limits(content)
         if not shutdown.requested.is_set():
             worker.set_limits(sampler.measure_limits())

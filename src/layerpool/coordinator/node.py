@@ -100,7 +100,10 @@ async def retry_until_available(operation: Callable[[], Awaitable[T]]) -> T:
 async def open_node(
     config: CoordinatorConfig, model: ModelIdentity
 ) -> AsyncIterator[CoordinatorNode]:
-    """A first start waits for the store. A restart does not, so that clients get a 503."""
+    """Open the coordinator's identity, store, policy and enrollment port.
+
+    A first start waits for the store. A restart does not, so that clients get a 503.
+    """
     data_directory = Path(config.data_directory)
     listen_address = Address(config.host, config.port)
     address = config.get_advertised_address()
@@ -214,7 +217,10 @@ async def open_node(
 
 
 def _has_peers(policy: PoolPolicy | None, peer_list: PeerList | None) -> bool:
-    """On managed etcd, a peer vouches for the store only if each recovery compares its log."""
+    """Return whether another coordinator can vouch for the store.
+
+    On managed etcd, a peer vouches for the store only if each recovery compares its log.
+    """
     names = policy.coordinators.keys() if policy else set()
     if peer_list is None:
         return len(names) > 1

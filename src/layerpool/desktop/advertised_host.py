@@ -19,7 +19,10 @@ class Candidate(NamedTuple):
     coordinator_address: Address | None  # that it reaches; None for a guess from the interfaces
 
     def is_obsolete(self, interfaces: list[Interface]) -> bool:
-        """A route stays valid beside a better interface, as that through a VPN does."""
+        """Return whether this candidate's address has been replaced.
+
+        A route stays valid beside a better interface, as that through a VPN does.
+        """
         is_present = any(interface.host == self.interface.host for interface in interfaces)
         is_valid_route = self.coordinator_address is not None and is_present
         return not is_valid_route and is_address_replaced(self.interface, interfaces)
@@ -43,7 +46,10 @@ class HostSelector:
     def select_host(
         self, source_hosts: Mapping[Address, str], pool_addresses: Collection[Address]
     ) -> str:
-        """`source_hosts` has the local host of each coordinator address that answers."""
+        """Return the host to advertise.
+
+        `source_hosts` has the local host of each coordinator address that answers.
+        """
         if self._fixed_host:
             return self._fixed_host
 

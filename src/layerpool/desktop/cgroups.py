@@ -20,7 +20,10 @@ class MemoryLimit(NamedTuple):
 
 
 def _read_text(path: Path) -> str:
-    """A cgroup has only the files of its version and controllers; other systems have none."""
+    """Return the file's text, or an empty string if it cannot be read.
+
+    A cgroup has only the files of its version and controllers; other systems have none.
+    """
     with suppress(OSError):
         return path.read_text(errors="surrogateescape")
     return ""
@@ -34,7 +37,10 @@ def _list_cgroup_directories(controller: str) -> list[Path]:
 
 @functools.lru_cache(maxsize=4)
 def _find_cgroup_directories(controller: str, membership: str, mounts_path: Path) -> list[Path]:
-    """Cached, since the list of mounts costs an idle worker more than all its other polling."""
+    """Return the directories of this process's cgroup for `controller`, and of its ancestors.
+
+    They are cached, since the list of mounts costs an idle worker more than all its other polling.
+    """
     paths = {}  # by controller; version 2 has the empty name
     for line in membership.splitlines():
         _, controllers, path_text = line.split(":", 2)

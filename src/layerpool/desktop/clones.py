@@ -33,7 +33,7 @@ class EnrollmentFile:
         return self._enrollment.default_name not in ("", get_default_name("worker"))
 
     def record_node_name(self, node_name: str) -> None:
-        """Keeps the host name with which `node_name` was first seen."""
+        """Store a new `node_name`, together with the current host name."""
         if node_name != self._enrollment.node_name:
             self._enrollment = Enrollment(node_name, get_default_name("worker"))
             write_state_in_background(self._path, self._enrollment)

@@ -51,7 +51,10 @@ def get_default_data_directory(role: Role) -> str:
 
 
 def get_default_thread_count() -> int:
-    """Threads beyond the affinity or the quota would spin while the others wait for a core."""
+    """Return the default share of the cores, within the affinity and the CPU quota.
+
+    Threads beyond the affinity or the quota would spin while the others wait for a core.
+    """
     from layerpool.models.parallel import get_core_count
 
     core_count = psutil.cpu_count(logical=False) or os.cpu_count() or 1

@@ -75,7 +75,7 @@ def _sum_increases(previous: Mapping[Key, float], current: Mapping[Key, float]) 
 
 
 def has_contention(previous: CpuCounters, current: CpuCounters) -> bool:
-    """Whether other programs have filled the cores, and have not given way to the worker."""
+    """Return whether other programs have filled the cores, and have not given way to the worker."""
     busy_s = _sum_increases(previous.busy_s, current.busy_s)
     idle_s = _sum_increases(previous.idle_s, current.idle_s)
     layerpool_s = _sum_increases(previous.layerpool_s, current.layerpool_s)
@@ -90,7 +90,10 @@ def has_contention(previous: CpuCounters, current: CpuCounters) -> bool:
 
 
 def is_layerpool_command(arguments: list[str]) -> bool:
-    """Later arguments can be anything, such as a directory of that name."""
+    """Return whether the first four `arguments` are a layerpool command.
+
+    Later arguments can be anything, such as a directory of that name.
+    """
     return bool(_LAYERPOOL_COMMAND.search(" ".join(arguments[:4])))
 
 

@@ -53,7 +53,9 @@ def compute_limits(
     pool_limits: PoolLimits = NO_POOL_LIMITS,
     is_in_use: bool = False,
 ) -> WorkerLimits:
-    """Overrides replace `caps`. All other inputs can only tighten them.
+    """Return the limits that apply at `local_time`.
+
+    Overrides replace `caps`. All other inputs can only tighten them.
 
     A window's pause and memory cap start `drain_lead_s` early, because layers take time to move.
     """
@@ -130,7 +132,10 @@ class LimitSampler:
             self._activity.refresh_state()
 
     def set_pool_limits(self, content: bytes) -> None:
-        """`content` is from the pool's store. An origin is no desktop, and ignores it."""
+        """Replace the pool's limits, unless `content` is invalid.
+
+        `content` is from the pool's store. An origin is no desktop, and ignores it.
+        """
         try:
             if self._config.origin is None:
                 self._pool_limits = decode_pool_limits(content)
@@ -147,19 +152,19 @@ class LimitSampler:
                 tasks.create_task(_repeat_in_thread(refresh_state, ACTIVITY_POLL_INTERVAL_S))
 
     def sample_limits(self) -> WorkerLimits:
-        """Blocks while the disk hangs."""
+        """Read the overrides and return the limits. This blocks while the disk hangs."""
         self._refresh_overrides()
         return self.measure_limits()
 
     async def poll_limits(self) -> WorkerLimits:
-        """Keeps the previous overrides while the disk hangs."""
+        """Return the limits, with the previous overrides while the disk hangs."""
         if self._refresh_task is None or self._refresh_task.done():
             self._refresh_task = asyncio.create_task(asyncio.to_thread(self._refresh_overrides))
             await asyncio.wait([self._refresh_task], timeout=OVERRIDES_READ_TIMEOUT_S)
         return self.measure_limits()
 
     def measure_limits(self) -> WorkerLimits:
-        """Uses the overrides that were last read."""
+        """Return the limits, with the overrides that were last read."""
         allocatable_bytes = measure_allocatable_bytes(self._process, self._reserved_bytes)
         cap_bytes, now_s = self._compute_limits(UNLIMITED_BYTES).memory_bytes, time.monotonic()
         self._ceiling = update_ceiling(self._ceiling, allocatable_bytes, now_s, cap_bytes)

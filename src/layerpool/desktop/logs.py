@@ -83,7 +83,10 @@ class RateLimitFilter(logging.Filter):
 
 
 def _is_reportable(record: logging.LogRecord) -> bool:
-    """uvloop logs an error if a TLS peer closes just before a write or a cancelled handshake."""
+    """Return False for a spurious error of the event loop.
+
+    uvloop logs an error if a TLS peer closes just before a write or a cancelled handshake.
+    """
     error = record.exc_info[1] if record.exc_info else None
     if isinstance(error, OSError) and record.getMessage().startswith("Future exception was never"):
         frames = traceback.walk_tb(error.__traceback__)
@@ -130,7 +133,7 @@ def configure_logging(level: LogLevel, log_file: Path | None) -> None:
 
 class _RecordQueueHandler(QueueHandler):
     def prepare(self, record: logging.LogRecord) -> logging.LogRecord:
-        """Unlike the base class, keep `exc_info`, for which `JsonFormatter` has a field."""
+        """Format the message like the base class, but keep `exc_info` for `JsonFormatter`."""
         record = copy.copy(record)
         record.msg, record.args = record.getMessage(), None
         return record

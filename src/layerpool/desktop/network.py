@@ -47,7 +47,10 @@ def select_host(interfaces: Iterable[Interface]) -> str:
 
 
 def is_address_replaced(advertised: Interface, interfaces: list[Interface]) -> bool:
-    """An unplugged cable leaves only worse addresses, and so replaces nothing."""
+    """Return whether a better address exists, or an equal one in place of `advertised`.
+
+    An unplugged cable leaves only worse addresses, and so replaces nothing.
+    """
     best_rank = min(map(rank_reachability, interfaces), default=None)
     rank = rank_reachability(advertised)
     is_present = any(interface.host == advertised.host for interface in interfaces)

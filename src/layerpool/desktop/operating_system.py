@@ -66,7 +66,7 @@ def raise_descriptor_limit(max_count: int) -> None:
 
 
 def create_parent_death_hook() -> Callable[[], None] | None:
-    """On Linux, return a function that makes a child receive SIGKILL when this process dies."""
+    """Return, on Linux, a function that makes a child receive SIGKILL when this process dies."""
     if sys.platform != "linux":
         return None
     prctl, parent_pid = ctypes.CDLL(None).prctl, os.getpid()

@@ -34,7 +34,10 @@ def encode_pool_limits(limits: PoolLimits) -> bytes:
 
 
 def decode_pool_limits(content: bytes) -> PoolLimits:
-    """`content` is empty for a store in which no limits were ever set."""
+    """Decode stored limits, or raise `LayerpoolError`.
+
+    `content` is empty for a store in which no limits were ever set.
+    """
     try:
         return msgspec.json.decode(content, type=_StoredLimits).limits if content else PoolLimits()
     except msgspec.DecodeError as error:

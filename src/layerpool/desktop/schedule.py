@@ -27,7 +27,10 @@ def _parse_time(key: str, text: str) -> timedelta:
 
 
 def _compute_unix_time_s(local_time: datetime) -> float:
-    """A time that daylight saving time skips is reached when the clock jumps over it."""
+    """Convert `local_time` to Unix time.
+
+    A time that daylight saving time skips is reached when the clock jumps over it.
+    """
     while datetime.fromtimestamp(local_time.timestamp()) != local_time:
         local_time += timedelta(minutes=1)
     return local_time.timestamp()
@@ -53,7 +56,10 @@ class ScheduleWindow(msgspec.Struct, frozen=True, forbid_unknown_fields=True, om
             )
 
     def is_active(self, local_time: datetime, lead_s: float = 0.0) -> bool:
-        """Whether `local_time` is in the window, or at most `lead_s` (a day at most) before it."""
+        """Return whether `local_time` is in the window, or up to `lead_s` before it.
+
+        `lead_s` is a day at most.
+        """
         return self.compute_start_delay_s(local_time) <= lead_s
 
     def compute_start_delay_s(self, local_time: datetime) -> float:

@@ -88,7 +88,10 @@ def _format_systemd_command(words: Sequence[str]) -> str:
 
 
 def _list_polkit_lines(account: str) -> list[str]:
-    """With the prefix `+` a command runs as root, so it runs no code that `account` can change."""
+    """Return the lines of a systemd unit that install the polkit rule for `keep_awake`.
+
+    With the prefix `+` a command runs as root, so it runs no code that `account` can change.
+    """
     path = POLKIT_RULE_PATH.format(account=quote(account, safe=""))
     rule = _POLKIT_RULE.format(account=json.dumps(account))
     script = 'umask 022 && printf "%s\\n" "$1" > "$2"'

@@ -58,7 +58,9 @@ def measure_idle_time_s() -> float:
 
 
 def parse_logind_idle_time_s(text: str, unix_time_s: float) -> float:
-    """`text` has a paragraph for each session. Login screens and cron jobs are not users.
+    """Return the shortest idle time of any user's session.
+
+    `text` has a paragraph for each session. Login screens and cron jobs are not users.
 
     A desktop environment sets `IdleHint` after its own delay. For a terminal, `IdleSinceHint` is
     the time of the last input.

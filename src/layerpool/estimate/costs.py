@@ -52,7 +52,7 @@ def predict_layer_s(costs: ModelCosts, shape: MicrobatchShape) -> float:
 
 
 def linearize_costs(node_costs: list[ModelCosts], shape: MicrobatchShape) -> PoolCosts:
-    """The result is exact for `shape`."""
+    """Return linear costs that approximate `node_costs`, and are exact for `shape`."""
     durations_s = np.array([predict_layer_s(costs, shape) for costs in node_costs])
     fastest_s = float(durations_s.min())
     node_factors = durations_s / fastest_s

@@ -38,7 +38,10 @@ class _Plan(NamedTuple):
 
 
 def estimate_speeds(pipeline: PlannedPipeline, load: RequestLoad) -> Speeds:
-    """The pipeline must hold the model and the cache of one request."""
+    """Estimate the speeds of `pipeline` under `load`.
+
+    The pipeline must hold the model and the cache of one request.
+    """
     manifest = pipeline.manifest
     max_token_count = count_max_tokens(manifest, [w.memory_bytes for w in pipeline.workers])
     running_count = max(min(load.stream_count, int(max_token_count / load.context_tokens)), 1)

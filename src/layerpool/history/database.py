@@ -150,7 +150,10 @@ def _open_file(path: Path) -> sqlite3.Connection:
 
 
 def _copy_readable_rows(source: sqlite3.Connection, destination: sqlite3.Connection) -> None:
-    """A scan ends at the first damaged page, so each table is read from both of its ends."""
+    """Copy the intact rows of a damaged database.
+
+    A scan ends at the first damaged page, so each table is read from both of its ends.
+    """
     scans = [("runs", "ORDER BY run_id"), ("events", "ORDER BY rowid")]
     scans += [
         ("samples", f"WHERE resolution_s = {x} ORDER BY start_s") for x in tables.RETENTIONS_S

@@ -41,7 +41,9 @@ class Interval(NamedTuple):
 def derive_outages(
     runs: list[Run], failures: dict[int, list[Period]], now_s: float
 ) -> list[Period]:
-    """`runs` are in the order of their starts, and `failures` has their `not_serving` events.
+    """Return the periods of the pool's outages and of its coordinators' absences.
+
+    `runs` are in the order of their starts, and `failures` has their `not_serving` events.
 
     The pool had an outage while no coordinator served.
     """

@@ -63,7 +63,10 @@ class HistoryRange(msgspec.Struct, frozen=True, kw_only=True):
 def read_range(
     connection: sqlite3.Connection, now_s: float, duration_s: int, end_s: float | None = None
 ) -> HistoryRange:
-    """The range ends at `end_s`. It is shortened to the recorded time, which gives finer steps."""
+    """Return the history of `duration_s` before `end_s`.
+
+    The range is shortened to the recorded time, which gives finer steps.
+    """
     last_s = math.floor(now_s) - COPY_DELAY_S
     end_s = last_s if end_s is None else min(math.ceil(end_s), last_s)
     runs = list_runs(connection)

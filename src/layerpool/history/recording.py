@@ -30,7 +30,10 @@ async def _observe_forever(
     observe: Callable[[], Observation],
     pending: asyncio.Queue[RunChanges],
 ) -> None:
-    """All coordinators observe at the whole seconds of the pool's clock."""
+    """Put one observation a second into `pending`.
+
+    All coordinators observe at the whole seconds of the pool's clock.
+    """
     recorder, loss_count, delay_s = HistoryRecorder(), 0, 1.0
     while True:
         await asyncio.sleep(delay_s)

@@ -51,7 +51,10 @@ class _Snapshot(msgspec.Struct):
 
 
 async def import_local_usage(store: Store, data_directory: Path) -> None:
-    """The store must have the current schema. Raises `StoreUnavailableError`."""
+    """Import the usage files in `data_directory` into the store, and delete them.
+
+    The store must have the current schema. May raise `StoreUnavailableError`.
+    """
     try:
         totals = await asyncio.to_thread(_read_totals, data_directory)
         while totals and not await _try_import_totals(store, totals):
@@ -82,7 +85,10 @@ def _read_totals(data_directory: Path) -> dict[str, DailyTotals]:
 
 
 def _split_requests(totals: dict[str, DailyTotals]) -> Iterator[dict[str, DailyTotals]]:
-    """A request writes its state, its key's total and its days."""
+    """Yield `totals` in groups that fit one commit.
+
+    A request writes its state, its key's total and its days.
+    """
     request_count = MAX_OPERATION_COUNT // (2 + max(map(len, totals.values()), default=0))
     items = list(totals.items())
     for start in range(0, len(items), request_count):

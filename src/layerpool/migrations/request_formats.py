@@ -100,7 +100,10 @@ def _convert_call_heads(call_heads: Mapping[str, str]) -> dict[str, Any]:
 
 
 def _encode_schemas(syntax: Mapping[str, Any]) -> dict[str, Any]:
-    """Version 3 has decoded schemas, and later versions their JSON text."""
+    """Return `syntax` with its schemas as JSON text.
+
+    Version 3 has decoded schemas, and later versions their JSON text.
+    """
 
     def encode_schema(schema: Any) -> str | None:
         return encode_exact_json(schema).decode() if isinstance(schema, dict) else schema

@@ -41,7 +41,10 @@ async def has_current_schema(store: Store) -> bool:
 
 
 async def migrate_store(store: Store, tokenizer_digest: str) -> None:
-    """Raises `StoreUnavailableError`, after which another call continues."""
+    """Convert the store to `SCHEMA_VERSION`.
+
+    May raise `StoreUnavailableError`, after which another call continues.
+    """
     previous_names: list[str] = []
     while True:
         version, revision = await read_schema_version(store)

@@ -38,7 +38,7 @@ class CheckedRows(NamedTuple):
 
     @classmethod
     def trust_rows(cls, data: NDArray[np.uint8]) -> CheckedRows:
-        """For values that this process has just computed, and that have no digest."""
+        """Checksum rows that this process has just computed, and that have no digest."""
         return cls(data, compute_checksums(data))
 
     def read_rows(self, row_indexes: NDArray[np.int64]) -> NDArray[np.uint8]:

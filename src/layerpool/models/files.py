@@ -164,7 +164,10 @@ def compute_model_digest(*parts: object) -> str:
 
 
 def select_cache_directory(layers_directory: Path) -> Path:
-    """A worker deletes files from its cache, so that is never the `layers` of a model directory."""
+    """Return the directory in which a worker caches layer files.
+
+    A worker deletes files from its cache, so that is never the `layers` of a model directory.
+    """
     manifest_path = Path(os.path.realpath(layers_directory)).parent / MANIFEST_FILE_NAME
     if os.path.exists(manifest_path):
         return layers_directory.with_name(SEPARATE_CACHE_DIRECTORY_NAME)

@@ -241,7 +241,10 @@ class Backend(Protocol):
         """Return the digest of a fixed computation that exercises every kernel."""
 
     def set_thread_count(self, thread_count: int) -> None:
-        """Applies from the next computation, and changes no result. Does not block."""
+        """Set the thread count for the next computations.
+
+        This neither blocks nor changes a result.
+        """
 
     def get_statistics(self) -> dict[str, float]:
         """Return cumulative counters for reports. The planner never reads them."""
@@ -315,6 +318,6 @@ class Model(Protocol):
         """Whether `read_weights` can supply every layer."""
 
     def list_missing_layers(self) -> list[int]:
-        """Unless `has_weights`, return the layers that `read_weights` cannot supply."""
+        """Return the layers that `read_weights` cannot supply, unless `has_weights`."""
 
     def read_weights(self, layer_index: int, offset: int, size_bytes: int) -> bytes: ...

@@ -71,7 +71,10 @@ class GrammarBuilder:
         return name
 
     def format_grammar(self, rules: dict[str, str]) -> str:
-        """`rules` maps a name to its expression, and includes `start`."""
+        """Return the grammar's text.
+
+        `rules` maps a name to its expression, and includes `start`.
+        """
         if (size_bytes := sum(len(line.encode()) for line in self._lines)) > MAX_SCHEMA_BYTES:
             raise SchemaError(
                 f"the schemas have {size_bytes} bytes; the limit is {MAX_SCHEMA_BYTES}"
@@ -93,7 +96,7 @@ class ExpandedGrammar(NamedTuple):
 
 
 def expand_grammar(grammar: str) -> ExpandedGrammar:
-    """Raises `InvalidSchemaError`."""
+    """Replace the schemas in `grammar` by their rules. May raise `InvalidSchemaError`."""
     first_schema = _SCHEMA_LINE_PATTERN.search(grammar)
     version = int(first_schema["version"]) if first_schema else 0
     definitions = Definitions(version)

@@ -28,7 +28,10 @@ class ReplayingMatcher:
         self._mask_count = 0  # of consecutive indexes from 0
 
     def create_copy(self) -> ReplayingMatcher:
-        """The copy shares the lexer's cache, whose limits a rebuild of either one lifts."""
+        """Return a copy of this matcher.
+
+        The copy shares the lexer's cache, whose limits a rebuild of either one lifts.
+        """
         state = copy.copy(self)
         state.matcher, state.token_ids = self.matcher.deep_copy(), self.token_ids[:]
         return state
@@ -54,7 +57,10 @@ class ReplayingMatcher:
     def _compute_with_rebuild(
         self, query: Callable[[llguidance.LLMatcher], Result]
     ) -> tuple[Result, bytes]:
-        """The mask comes last, as it also reports a limit that `query` has reached."""
+        """Return the result of `query` and the mask, with a rebuild if a limit is reached.
+
+        The mask comes last, as it also reports a limit that `query` has reached.
+        """
         was_error = self.matcher.is_error()
         result = query(self.matcher), self.matcher.compute_bitmask()
         if self.matcher.is_error() and not was_error and self.token_ids:

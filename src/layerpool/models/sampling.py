@@ -59,7 +59,7 @@ def sample_logit_rows(
     parameters: list[SamplingParameters],
     token_indexes: list[int],
 ) -> tuple[list[int], dict[int, TokenLogprobs]]:
-    """As `sample_rows`, in memory that does not grow with the count of rows."""
+    """Sample like `sample_rows`, in memory that does not grow with the count of rows."""
     token_ids: list[int] = []
     logprobs = {}
     for rows in _split_rows(len(parameters), _MAX_LOGIT_COUNT // layer.vocabulary_size):

@@ -115,7 +115,10 @@ class SequenceSampler:
             self._repeated_mask = zlib.compress(bits.data, MASK_COMPRESSION_LEVEL)
 
     def _compute_biases(self) -> tuple[bytes, bytes]:
-        """A token id can occur twice: once for its penalties, and once for `logit_bias`."""
+        """Return the encoded token ids and their logit biases.
+
+        A token id can occur twice: once for its penalties, and once for `logit_bias`.
+        """
         options, counts = self._options, self._output_counts
         if not counts and not options.logit_bias:
             return b"", b""

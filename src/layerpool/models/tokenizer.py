@@ -175,7 +175,10 @@ class ModelTokenizer:
             return self._grammar_compiler
 
     def _decode_independent_text(self, token_id: int) -> str:
-        """A byte-level decoder only concatenates, so a token of whole characters is independent."""
+        """Return a token's text if no neighbor can change it, or else an empty string.
+
+        A byte-level decoder only concatenates, so a token of whole characters is independent.
+        """
         if not self._is_byte_level or self._tokenizer.id_to_token(token_id) is None:
             return ""
         text = self._tokenizer.decode([token_id])

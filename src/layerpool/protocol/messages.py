@@ -355,7 +355,7 @@ class RouteProgress(Record, frozen=True):
     is_blocked: bool = False  # the oldest one lacks its epoch, weights or cache prefix
 
     def has_forwarded(self, microbatch_id: int, stage: Stage) -> bool:
-        """Whether `microbatch_id` or a later one has passed the worker's `stage`.
+        """Return whether `microbatch_id` or a later one has passed the worker's `stage`.
 
         The stage may have had another end in the plan under which the microbatch ran.
         """

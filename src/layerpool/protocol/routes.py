@@ -36,7 +36,7 @@ def get_all_stages(plan: Plan) -> tuple[Stage, ...]:
 
 
 def is_microbatch_void(plan: Plan, microbatch_id: int, route: Route) -> bool:
-    """Whether a revocation of the prompt route, up to `plan`, has discarded the microbatch."""
+    """Return whether a revocation of the prompt route, up to `plan`, discarded the microbatch."""
     return route is Route.PROMPT and microbatch_id < plan.min_prompt_microbatch_id
 
 

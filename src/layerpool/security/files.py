@@ -53,7 +53,10 @@ def write_document(path: Path, document: Document) -> None:
 
 
 def decode_document(content: bytes, document_type: type[DocumentT], source: object) -> DocumentT:
-    """`source` names the origin of `content` in error messages."""
+    """Decode `content`, or raise `LayerpoolError` if it is corrupt or too new.
+
+    `source` names the origin of `content` in error messages.
+    """
     try:
         version = msgspec.json.decode(content, type=Document).format_version
         if not 1 <= version <= (max_version := document_type.max_format_version):

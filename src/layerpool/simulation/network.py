@@ -58,7 +58,10 @@ class Network:
         self._generators: dict[HostPair, random.Random] = {}
 
     def get_generator(self, pair: HostPair) -> random.Random:
-        """Each pair has its own, so that the order of a broadcast does not change any delay."""
+        """Return the random number generator of a pair of hosts.
+
+        Each pair has its own, so that the order of a broadcast does not change any delay.
+        """
         if pair not in self._generators:
             self._generators[pair] = random.Random(f"{self._seed} {pair}")
         return self._generators[pair]
@@ -292,7 +295,10 @@ class Transport(asyncio.Transport):
             self._protocol.pause_writing()
 
     def _schedule_progress(self) -> None:
-        """A segment arrives as a whole, but its receiver must see that packets arrive meanwhile."""
+        """Schedule a signal of progress while data is in transit.
+
+        A segment arrives as a whole, but its receiver must see that packets arrive meanwhile.
+        """
         if not self._has_progress_timer and self.pipe.flow.get_backlog_bytes():
             self._has_progress_timer = True
             self._network.driver.call_later(PROGRESS_INTERVAL_S, self._signal_progress)
@@ -334,7 +340,7 @@ class Transport(asyncio.Transport):
         self.disconnect(notifies_peer=True)
 
     def abort(self) -> None:
-        """Data beyond the socket's buffer is lost."""
+        """Close the transport, and discard the data beyond the socket's buffer."""
         if not self._is_closing and self.get_write_buffer_size():
             self.pipe.flow.discard_segments()
         self.close()

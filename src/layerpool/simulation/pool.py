@@ -89,7 +89,7 @@ class SimulatedPool(Pool):
                 self.start_host(name)
 
     def is_reachable(self, machine: Machine) -> bool:
-        """Whether the machine answers the clients."""
+        """Return whether the machine answers the clients."""
         pairs = (LOAD_GENERATOR, machine.name), (machine.name, LOAD_GENERATOR)
         return self._requested_pairs.isdisjoint(pairs) and not machine.process.is_frozen
 
@@ -167,7 +167,10 @@ class SimulatedPool(Pool):
             self._snapshots[host] = dict(self.workers[host].disk.files)
 
     def _update_partitions(self) -> None:
-        """Each coordinator runs a member of the store, and needs a majority of the members."""
+        """Apply the requested partitions, and cut the minority off from the store.
+
+        Each coordinator runs a member of the store, and needs a majority of the members.
+        """
         names = [
             m.name for m in self.coordinators if m.process.is_alive and not m.process.is_frozen
         ]

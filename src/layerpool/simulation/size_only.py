@@ -39,7 +39,10 @@ KNOWN_ANSWER = "size-only"
 
 @functools.cache
 def _map_zeros() -> ByteArray:
-    """A private, read-only mapping takes address space, but no memory."""
+    """Return an array of `ADDRESS_SPACE_BYTES` zeros.
+
+    A private, read-only mapping takes address space, but no memory.
+    """
     memory = mmap.mmap(-1, ADDRESS_SPACE_BYTES, mmap.MAP_PRIVATE, mmap.PROT_READ)
     return np.frombuffer(memory, np.uint8)
 
@@ -190,7 +193,7 @@ class SizeOnlyHost(SimulatedHost):
         return KNOWN_ANSWER
 
     def set_thread_count(self, thread_count: int) -> None:
-        """The cost model describes one thread."""
+        """Do nothing, since the cost model describes one thread."""
 
     def get_statistics(self) -> dict[str, float]:
         cpu_s = self._processor.kernel_cpu_s - self._first_kernel_cpu_s

@@ -164,7 +164,7 @@ class StoreClient:
             self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
     def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
-        """The simulated store has no size limit."""
+        """Do nothing, since the simulated store has no size limit."""
 
     async def grant_lease(self, ttl_s: int) -> int:
         return await self._call_server(lambda: self._server.grant_lease(ttl_s))

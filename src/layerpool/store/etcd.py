@@ -82,7 +82,10 @@ class EtcdStore:
             self._free_markers.put_nowait(encode_base64(marker.encode()))
 
     async def get(self, key: str) -> Entry | None:
-        """Concurrent calls share requests: a failed gateway's streams all resume at once."""
+        """Return the entry of `key`, or None.
+
+        Concurrent calls share requests: a failed gateway's streams all resume at once.
+        """
         future: asyncio.Future[Entry | None] = asyncio.get_running_loop().create_future()
         self._queued_reads[future] = key
         self._read_tasks = {task for task in self._read_tasks if not task.done()}
@@ -179,7 +182,10 @@ class EtcdStore:
         return lease_id
 
     async def renew_lease(self, lease_id: int) -> bool:
-        """A deposed etcd leader still renews leases, so a quorum read confirms the Raft term."""
+        """Renew a lease, and return whether it still exists.
+
+        A deposed etcd leader still renews leases, so a quorum read confirms the Raft term.
+        """
 
         async def renew_and_confirm(endpoint: str) -> bool:
             post = self._client.post
@@ -238,7 +244,10 @@ class EtcdStore:
                     future.set_result(entries.get(key))
 
     async def _read_batch(self, batch: dict[asyncio.Future[Entry | None], str]) -> dict[str, Entry]:
-        """A corrupt value fails only the futures of its own key."""
+        """Return the entries of the keys in `batch`.
+
+        A corrupt value fails only the futures of its own key.
+        """
         keys = list(dict.fromkeys(batch.values()))
         with contextlib.suppress(CorruptValueError):
             return await self._read_keys(keys)
@@ -265,7 +274,7 @@ class EtcdStore:
         return batch
 
     async def _read_keys(self, keys: list[str], revision: int = 0) -> dict[str, Entry]:
-        """`revision` 0 is the current one."""
+        """Read `keys` in one transaction. A `revision` of 0 is the current one."""
         ranges = [
             {"request_range": {"key": self._encode_key(k), "revision": revision}} for k in keys
         ]

@@ -94,7 +94,10 @@ class EtcdWatcher:
         return await self._client.run_attempts(post_request)
 
     async def _read_stream(self, endpoint: str, prefix: str) -> None:
-        """The first response confirms the creation, and covers the changes that precede it."""
+        """Invalidate the watches of `prefix` at each response of an etcd watch.
+
+        The first response confirms the creation, and covers the changes that precede it.
+        """
 
         def invalidate_watches() -> None:
             for watch in self._watches.list_watches():

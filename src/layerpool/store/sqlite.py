@@ -298,7 +298,7 @@ class SqliteStore:
             self._end_lease(lease_id)
 
     def _end_lease(self, lease_id: int) -> None:
-        """The next operation deletes its keys."""
+        """End a lease, and invalidate all watches. The next operation deletes its keys."""
         del self._leases[lease_id]
         self._ended_lease_ids.add(lease_id)
         self._watches.invalidate_watches()
@@ -380,7 +380,10 @@ class SqliteStore:
         return f"store {self._path} takes no new requests: its disk is full; {remedy}"
 
     def _measure_capacity(self) -> None:
-        """The quota is the size that the file could reach on its disk."""
+        """Measure the store's size and quota.
+
+        The quota is the size that the file could reach on its disk.
+        """
         self._next_measurement_s = time.monotonic() + MEASUREMENT_INTERVAL_S
         with contextlib.suppress(OSError, sqlite3.Error):  # commits report these
             page_bytes, page_count, free_page_count = (
@@ -395,7 +398,10 @@ class SqliteStore:
                 self._reserve.allocate_space(free_bytes)
 
     def _check_file_exists(self) -> None:
-        """SQLite would acknowledge writes to a deleted file, which a restart then loses."""
+        """Raise `sqlite3.OperationalError` if the path no longer names the open file.
+
+        SQLite would acknowledge writes to a deleted file, which a restart then loses.
+        """
         with contextlib.suppress(OSError):
             if os.path.samestat(self._path.stat(), self._file_status):
                 return

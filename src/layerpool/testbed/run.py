@@ -215,7 +215,10 @@ class Run:
         return 0
 
     def _get_start_s(self) -> float:
-        """The records of a run that ends in its warm-up are relative to that end."""
+        """Return the time to which the run's records are relative.
+
+        The records of a run that ends in its warm-up are relative to that end.
+        """
         self.start_s = self.start_s or get_time_s()
         return self.start_s
 

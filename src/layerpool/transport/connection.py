@@ -153,7 +153,10 @@ class Connection:
             self._write_frame(encode_frame(message, payloads))
 
     def _write_frame(self, parts: list[Buffer]) -> None:
-        """A frame without a payload, such as a heartbeat, waits only for its own connection."""
+        """Write a frame, or delay it for the egress cap.
+
+        A frame without a payload, such as a heartbeat, waits only for its own connection.
+        """
         cap, start_s = self._link.egress_cap, -math.inf
         if cap.bytes_per_s < math.inf and any(map(len, parts[1:])):
             start_s = cap.reserve_slot(sum(map(len, parts)))

@@ -38,7 +38,10 @@ class CopyRate:
         bytes_per_s: float,
         max_delay_s: float,
     ) -> None:
-        """`bytes_per_s` is the rate at which the chunk was requested."""
+        """Record a received chunk, and adjust the rate.
+
+        `bytes_per_s` is the rate at which the chunk was requested.
+        """
         pacing_s = size_bytes / (PACING_FACTOR * bytes_per_s)
         self._paced_until_s = max(self._paced_until_s, sent_s) + pacing_s
         delay_s = received_s - self._paced_until_s - size_bytes * PROCESSING_S_PER_BYTE

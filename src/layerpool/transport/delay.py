@@ -15,7 +15,7 @@ class DelayMeter:
         self._received_s = 0.0
 
     def measure_delay_s(self, sent_s: float, received_s: float) -> float:
-        """`sent_s` is by the peer's clock."""
+        """Return a frame's delay above the lowest recent one. `sent_s` is by the peer's clock."""
         drift_s = MAX_CLOCK_DRIFT_RATIO * abs(received_s - self._received_s)
         self._min_offset_s = min(self._min_offset_s + drift_s, received_s - sent_s)
         self._received_s = received_s

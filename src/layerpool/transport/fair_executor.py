@@ -47,7 +47,10 @@ class FairExecutor:
         return len(flow.waiting_calls) + flow.started_count if flow else 0
 
     async def run_call(self, flow_id: Hashable, function: Callable[[], Result]) -> Result:
-        """A cancelled call that has started keeps its flow's turn until `function` returns."""
+        """Run `function` on a thread, in the turn of `flow_id`, and return its result.
+
+        A cancelled call that has started keeps its flow's turn until `function` returns.
+        """
         flow = self._flows.setdefault(flow_id, _Flow())
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         flow.waiting_calls[future] = function

@@ -52,7 +52,7 @@ class FrameCipher:
         return frame
 
     def verify_prefix(self, prefix: bytes, tag: Buffer) -> None:
-        """`prefix` is that of the next frame to decrypt."""
+        """Raise `ProtocolError` unless `tag` authenticates the next frame's `prefix`."""
         if not hmac.compare_digest(self._compute_prefix_tag(prefix), tag):
             raise ProtocolError(f"prefix of frame {self._frame_index} has an invalid tag")
 

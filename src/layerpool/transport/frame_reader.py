@@ -166,7 +166,7 @@ class FrameReader(asyncio.BufferedProtocol):
 
 
 def _allocate_body(header_bytes: int, size_bytes: int) -> memoryview:
-    """The payload after the header is aligned."""
+    """Return a buffer for a frame's body, in which the payload after the header is aligned."""
     padding_bytes = -header_bytes % PAYLOAD_ALIGNMENT_BYTES
     if size_bytes < STAGING_BUFFER_BYTES:  # cheaper than an array, but it is filled with zeros
         return memoryview(bytearray(padding_bytes + size_bytes))[padding_bytes:]

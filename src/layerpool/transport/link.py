@@ -221,7 +221,10 @@ class Link:
         is_decoding: bool = False,
         is_shedding: bool = False,
     ) -> None:
-        """`is_stopped` describes the pipeline; the other flags describe this node."""
+        """Set the link's assigned rate, and the shares of the traffic classes.
+
+        `is_stopped` describes the pipeline; the other flags describe this node.
+        """
         self.is_stopped, self.is_throttled = is_stopped, is_throttled
         allows_queueing = is_stopped or is_throttled
         is_decoding &= not is_stopped
@@ -241,19 +244,28 @@ class Link:
             self._update_rate()
 
     def record_late_frame(self) -> None:
-        """Some link on a path is full, possibly an uplink that the pool does not know."""
+        """Request a check of the link's rate, and pause prefetches.
+
+        Some link on a path is full, possibly an uplink that the pool does not know.
+        """
         self.needs_check.set()
         for scheduler in (self.ingress, self.egress):
             scheduler.preempt_class(TrafficClass.PREFETCH, LATE_PREFETCH_DELAY_S)
 
     def set_measurements(self, capacity_bytes_per_s: float, carried_bytes_per_s: float) -> None:
-        """A probe measures one flow. If several carry more, chunks grow until the link is full."""
+        """Set the link's measured capacity and carried rate.
+
+        A probe measures one flow. If several carry more, chunks grow until the link is full.
+        """
         self._measured_bytes_per_s = capacity_bytes_per_s or math.inf
         self._carried_bytes_per_s = carried_bytes_per_s
         self._update_rate()
 
     def _update_rate(self) -> None:
-        """A slowdown applies at once, since the leader's assignment must cross the full link."""
+        """Derive the rate of both directions from the assignment and the measurements.
+
+        A slowdown applies at once, since the leader's assignment must cross the full link.
+        """
         rate = self._assigned_bytes_per_s
         if MAX_RATE_CORRECTION * self._measured_bytes_per_s < rate:
             rate = self._measured_bytes_per_s

@@ -44,7 +44,10 @@ class UplinkPacer:
         uplink_bytes_per_s: float,
         copy_bytes_per_s: float,
     ) -> None:
-        """A peer without an entry in `switches` is at the core. A rate of 0 is no limit."""
+        """Set the peers' switches, and the rate limits across the uplink.
+
+        A peer without an entry in `switches` is at the core. A rate of 0 is no limit.
+        """
         self._switch, self._switches = switches.get(node, ""), switches
         self._copy_bytes_per_s = copy_bytes_per_s or math.inf
         prefetch_bytes_per_s = PREFETCH_UPLINK_SHARE * uplink_bytes_per_s / max(len(switches), 1)

@@ -85,7 +85,10 @@ class Executor:
             self._queue.put(BackgroundTask(self._run_probe, SPEED_PROBE_SHARE))
 
     def start_background_task(self, task: Callable[[YieldCallback], None]) -> None:
-        """`task` must call its argument every few milliseconds, and share no state with jobs."""
+        """Queue `task` for the compute thread, at `BACKGROUND_SHARE`.
+
+        `task` must call its argument every few milliseconds, and share no state with jobs.
+        """
         self._queue.put(BackgroundTask(task, BACKGROUND_SHARE))
 
     def stop_thread(self) -> None:
@@ -147,7 +150,10 @@ class Executor:
         return self._queue.empty() and not self._postponed
 
     def _run_outermost_job(self, job: Job) -> float:
-        """A preemptible job's wait in the queue counts as preemption."""
+        """Run `job` unless it was withdrawn, and return the thread's busy time.
+
+        A preemptible job's wait in the queue counts as preemption.
+        """
         if job.is_preemptible:
             self._is_preemptible_job_queued = False
         if not job.try_claim():

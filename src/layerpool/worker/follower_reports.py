@@ -17,7 +17,10 @@ class FollowerSchedule:
     _sent_summary: object = None
 
     def set_interval(self, interval_s: float) -> None:
-        """The random phase keeps the workers of a pool from reporting at the same instant."""
+        """Set the interval between reports, with a random phase.
+
+        The random phase keeps the workers of a pool from reporting at the same instant.
+        """
         self._interval_count = max(round(interval_s / MIN_REPORT_INTERVAL_S), 1)
         self._remaining_count = get_random().randint(1, self._interval_count)
 

@@ -61,7 +61,7 @@ class Directory:
             path.mkdir(mode=0o700, parents=True, exist_ok=True)
 
     def _restore_directory(self) -> None:
-        """The desktop's owner may delete it at any time."""
+        """Create the directory if it is missing. The desktop's owner may delete it at any time."""
         self.path.mkdir(mode=0o700, exist_ok=True)
 
     def list_files(self) -> list[str]:
@@ -72,13 +72,16 @@ class Directory:
         return shutil.disk_usage(self.path).free
 
     def open_file(self, name: str, mode: Literal["rb", "wb"]) -> BufferedIOBase:
-        """Callers use `readinto`, `write` and `seek`."""
+        """Open a file of the directory. Callers use `readinto`, `write` and `seek`."""
         if mode == "wb":
             self._restore_directory()
         return cast(BufferedIOBase, (self.path / name).open(mode))
 
     def sync_file(self, file: BufferedIOBase) -> None:
-        """Also drop the data from the page cache, where it would displace the owner's files."""
+        """Sync `file`, and drop it from the page cache.
+
+        There it would displace the owner's files.
+        """
         file.flush()
         os.fsync(file.fileno())
         if sys.platform == "linux":
@@ -118,7 +121,7 @@ class Host:
         return True
 
     def write_state(self, path: Path, state: object) -> None:
-        """Does not block."""
+        """Write `state` to `path` in the background."""
         write_state_in_background(path, state)
 
     def create_verifier(self, digest: str) -> DigestVerifier:

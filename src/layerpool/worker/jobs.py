@@ -53,7 +53,10 @@ class Job:
     _claim: threading.Lock = field(default_factory=threading.Lock)
 
     def try_claim(self) -> bool:
-        """Only the first caller succeeds: the compute thread, or the node that withdraws it."""
+        """Claim the job, and return whether that succeeded.
+
+        Only the first caller succeeds: the compute thread, or the node that withdraws it.
+        """
         return self._claim.acquire(blocking=False)
 
     @property
@@ -79,7 +82,7 @@ class Job:
                 self.draft_table.record_draft(index, int(ends[row]), layer_caches)
 
     def writes_entries_of(self, microbatch: Microbatch, end_layer: int) -> bool:
-        """Whether it writes cache entries that `microbatch` reads or writes before `end_layer`."""
+        """Return whether this job writes entries that `microbatch` uses before `end_layer`."""
         if end_layer <= self.microbatch.next_layer or self.end_layer <= microbatch.next_layer:
             return False
         starts = {

@@ -50,12 +50,12 @@ class MemoryGuard:
             trim_heap()
 
     def is_release_pending(self) -> bool:
-        """Whether counted memory that is not resident yet needs the pages of dropped layers."""
+        """Return whether counted memory that is not resident yet needs dropped layers' pages."""
         unreleased_bytes = self._host.get_unreleased_bytes()
         return unreleased_bytes > 0 and unreleased_bytes > self._get_free_bytes()
 
     def release_pages_for_write(self, size_bytes: int) -> None:
-        """Near the limit, return `size_bytes` of dropped layers' pages on this thread.
+        """Release `size_bytes` of dropped layers' pages on this thread, if the limit is near.
 
         Jobs and pushes do not wait for the release thread, which overloaded cores delay.
         """
@@ -67,11 +67,11 @@ class MemoryGuard:
                 return
 
     def has_memory_for_cache(self) -> bool:
-        """Whether all counted pages may become resident now."""
+        """Return whether all counted pages may become resident now."""
         return self._get_excess_bytes() <= MAX_EXCESS_BYTES and not self.is_release_pending()
 
     def is_limit_imminent(self) -> bool:
-        """Whether the cache has grown so far that eviction cannot wait for the leader."""
+        """Return whether the cache has grown so far that eviction cannot wait for the leader."""
         if self._get_excess_bytes() <= MAX_EXCESS_BYTES:
             return False
         resident_bytes = self._host.get_resident_bytes() - self._host.get_unreleased_bytes()
@@ -140,7 +140,10 @@ class MemoryGuard:
         return any(groups)
 
     def _sort_owned_layers(self) -> list[int]:
-        """Those that have moved come first, and then those of the prompt route."""
+        """Return the owned layers in the order of their eviction.
+
+        Those that have moved come first, and then those of the prompt route.
+        """
         node = self._node
         plans, incarnation = node.plans[-1:], node.stamp.incarnation if node.plans else 0
         current_layers = get_owned_layers(plans, node.name, incarnation)
@@ -199,7 +202,10 @@ class MemoryGuard:
         return max(self.limit_bytes, self._met_limit_bytes) - MIN_HEADROOM_BYTES
 
     def _get_excess_bytes(self) -> int:
-        """Until the worker has got below a lowered limit, the previous one counts here."""
+        """Return the memory in use above the limit.
+
+        Until the worker has got below a lowered limit, the previous one counts here.
+        """
         return -self._get_free_bytes() - max(self._met_limit_bytes - self.limit_bytes, 0)
 
     def _get_free_bytes(self) -> int:

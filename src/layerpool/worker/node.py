@@ -62,7 +62,10 @@ class NodePort(Protocol):
         """Send the cache entries that `job` added to the subscribed standbys."""
 
     def pull_prompt_entries(self) -> None:
-        """The prompt route's demand has changed, or its oldest microbatch is blocked."""
+        """Pull the cache entries that the prompt route lacks.
+
+        This is called when the route's demand has changed, or its oldest microbatch is blocked.
+        """
 
     def populate_pages(self) -> None:
         """Have the pages of the layers that accept no copies made resident."""
@@ -71,7 +74,7 @@ class NodePort(Protocol):
         """Adjust transfers. After a revocation, all cache connections must be opened anew."""
 
     def handle_memory_fault(self, layer_index: int) -> None:
-        """The layer was discarded. Record the fault, report it, and load the layer again."""
+        """Record and report the fault of a discarded layer, and load the layer again."""
 
 
 class WorkerNode:
@@ -346,7 +349,10 @@ class WorkerNode:
         return self.assignment is not None and self.assignment.is_stopped
 
     def needs_weights(self, layer_index: int) -> bool:
-        """A stopped pipeline may need the memory of an owned layer's weights for another layer."""
+        """Return whether the layer's weights belong in memory.
+
+        A stopped pipeline may need the memory of an owned layer's weights for another layer.
+        """
         holding = self.holdings.get(layer_index)
         is_computed = layer_index in self.owned_layers and not self.is_stopped
         return holding is not None and (holding.has_weights or is_computed)
@@ -363,13 +369,19 @@ class WorkerNode:
             self.caches.remove_layer(layer_index)
 
     def discard_corrupt_layer(self, layer_index: int) -> None:
-        """Its cache goes too: no kernel wrote a wrong entry, but the fault may extend to it."""
+        """Evict a layer whose weights have changed, and report the fault.
+
+        Its cache goes too: no kernel wrote a wrong entry, but the fault may extend to it.
+        """
         self.evict_layer(layer_index)
         self.needs_fence |= layer_index in self.owned_layers
         self._port.handle_memory_fault(layer_index)
 
     def _align_layers(self) -> None:
-        """The cache of a layer without weights is added by `MemoryGuard`, when it fits."""
+        """Drop the weights that are not needed, and assign the layers to the caches.
+
+        The cache of a layer without weights is added by `MemoryGuard`, when it fits.
+        """
         self.layers = {key: layer for key, layer in self.layers.items() if self.needs_weights(key)}
         replica_layers = {key for key, holding in self.holdings.items() if holding.has_cache}
         prompt_layers = self.layers.keys() & self.owned_layers - self.decode_layers - replica_layers
@@ -444,7 +456,9 @@ class WorkerNode:
         return self.validate_stamp(microbatch.stamp, [sender_layer], microbatch.route)
 
     def _get_rank(self, microbatch: Microbatch) -> tuple[bool, int, int, int]:
-        """Decodes go first: those of the oldest plan, and then those at the shortest stage.
+        """Return the sort key of `microbatch` in the execution order.
+
+        Decodes go first: those of the oldest plan, and then those at the shortest stage.
 
         Microbatches of one plan pass the same stages, so a short stage cannot starve a long one.
         """
@@ -605,7 +619,10 @@ class WorkerNode:
     # Replication.
 
     def validate_follower(self, stamp: Stamp) -> Verdict:
-        """A node that the leader does not list, such as a revoked one, gets no cache."""
+        """Return the verdict on the stamp of a node that follows this worker's cache.
+
+        A node that the leader does not list, such as a revoked one, gets no cache.
+        """
         verdict = self.validate_stamp(stamp, [])
         members = self.assignment.member_incarnations if self.assignment else frozenset()
         if verdict is Verdict.ACCEPT and stamp.incarnation not in members:
@@ -613,13 +630,19 @@ class WorkerNode:
         return verdict
 
     def accepts_copies(self, layer: int) -> bool:
-        """A replica waits for its pages to be populated, unless running streams need it."""
+        """Return whether the cache of `layer` can store copied entries now.
+
+        A replica waits for its pages to be populated, unless running streams need it.
+        """
         if (layer_cache := self.cache.layers.get(layer)) is None:
             return False
         return layer in self.decode_layers or self.cache.is_populated(layer_cache)
 
     def handle_cache_update(self, update: CacheUpdate, payload: Buffer) -> Verdict:
-        """A standby that the leader has named needs only a stamp of an unrevoked epoch."""
+        """Validate the stamp of `update`, and store its entries if it is accepted.
+
+        A standby that the leader has named needs only a stamp of an unrevoked epoch.
+        """
         sources = self.assignment.standby_sources if self.assignment else {}
         layers = {layer for segment in update.segments for layer in segment.layers}
         layers = {layer for layer in layers if sources.get(layer) != update.stamp.node}

@@ -50,7 +50,10 @@ class _LinuxMapping(mmap.mmap):
         self.release_queue = _start_release_thread() if is_large else None
 
     def set_huge_pages(self, is_enabled: bool) -> None:
-        """Huge pages are filled and unmapped over 10 times faster; see journal/real-size.md."""
+        """Advise Linux whether to use huge pages for this mapping.
+
+        Huge pages are filled and unmapped over 10 times faster; see journal/real-size.md.
+        """
         if sys.platform == "linux":
             with contextlib.suppress(OSError):  # the kernel has no transparent huge pages
                 self.madvise(mmap.MADV_HUGEPAGE if is_enabled else mmap.MADV_NOHUGEPAGE)
@@ -101,7 +104,10 @@ def _start_release_thread() -> queue.SimpleQueue[_LinuxMapping]:
 
 @functools.cache
 def _load_libc() -> ctypes.CDLL:
-    """Unlike the methods of `mmap`, these bindings release the GIL."""
+    """Return bindings of libc's `madvise` and `mmap`.
+
+    Unlike the methods of `mmap`, these bindings release the GIL.
+    """
     libc = ctypes.CDLL(None, use_errno=True)
     libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
     libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64]
@@ -140,7 +146,7 @@ class CacheMemory:
         raise NotImplementedError
 
     def resize(self, size_bytes: int) -> None:
-        """The pages may move, so no result of `get_array` may still exist."""
+        """Resize the mapping. The pages may move, so no result of `get_array` may still exist."""
 
     def release_range(self, start: int, end: int) -> None:
         """Return the page-aligned range to the system. It stays writable."""
@@ -172,7 +178,10 @@ class RemappedMemory(CacheMemory):
         self._memory.madvise(mmap.MADV_DONTNEED, start, end - start)
 
     def populate_range(self, start: int, end: int) -> bool:
-        """A concurrent `resize` may leave a stale address, where this changes no byte either."""
+        """Make the pages in `[start, end)` resident, and return whether that succeeded.
+
+        A concurrent `resize` may leave a stale address, where this changes no byte either.
+        """
         return not _load_libc().madvise(self._address + start, end - start, MADV_POPULATE_WRITE)
 
     def set_huge_pages(self, is_enabled: bool) -> None:
@@ -237,7 +246,10 @@ class ReservedMemory(CacheMemory):
 
 
 def _align_size(size_bytes: int) -> int:
-    """Linux keeps huge pages whole only in mappings that are a multiple of their size."""
+    """Round `size_bytes` up to a multiple of `HUGE_PAGE_BYTES`.
+
+    Linux keeps huge pages whole only in mappings that are a multiple of their size.
+    """
     return -(-size_bytes // HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES
 
 

@@ -13,7 +13,10 @@ MessageT = TypeVar("MessageT", bound=Message)
 
 
 def record_arrival(message: MessageT) -> MessageT:
-    """Until `record_departure`, the sum of the result is offset by the clock's value."""
+    """Return `message` with its arrival time subtracted from its residence.
+
+    Until `record_departure`, the sum of the result is offset by the clock's value.
+    """
     return _add_residence(message, -get_time_s())
 
 

@@ -60,7 +60,10 @@ class RouteSharing:
         return min(microbatch.next_layer + max(layer_count, 1), stage_end_layer)
 
     def record_job(self, job: Job, pending: list[Microbatch], backlog_s: float) -> None:
-        """`backlog_s` is the time that the queued decodes will take."""
+        """Record a job's duration per layer, and update the share of deferred rows.
+
+        `backlog_s` is the time that the queued decodes will take.
+        """
         layer_s = max(sum(job.layer_durations_s), 1e-9) / len(job.layers)
         if job.microbatch.is_background:
             self._prompt_layer_s[job.microbatch.is_short] = layer_s

@@ -220,7 +220,10 @@ class WorkerRuntime:
         )
 
     def start_speed_probe(self) -> None:
-        """A probe takes a core for half a second, so a yielding worker ignores most requests."""
+        """Start a speed probe.
+
+        A probe takes a core for half a second, so a yielding worker ignores most requests.
+        """
         is_due = get_time_s() - self._probe_s > YIELDING_PROBE_INTERVAL_S
         if not self._limits.is_yielding or (is_due and self.node.owned_layers):
             self._probe_s = get_time_s()
@@ -335,7 +338,10 @@ class WorkerRuntime:
         self._follower.update_sources(is_new_revocation)
 
     def _report_changed_layers(self) -> None:
-        """A failover may wait for the change, so the leader learns of it before the heartbeat."""
+        """Follow the changed layers, and report them to the leader.
+
+        A failover may wait for the change, so the leader learns of it before the heartbeat.
+        """
         self._follow_layers()
         self._send_to_leader(self.create_report(is_for_leader=True))
 
@@ -348,7 +354,10 @@ class WorkerRuntime:
         return is_degraded and any(job.microbatch.route is Route.DECODE for job in self.node.jobs)
 
     def _prefers_rare_probes(self) -> bool:
-        """Under a CPU quota, a probe takes the time of decode steps, and may measure the quota."""
+        """Return whether the worker is idle or throttled.
+
+        Under a CPU quota, a probe takes the time of decode steps, and may measure the quota.
+        """
         return not self.node.cache.running_sequence_count or self._populator.is_throttled
 
     def _get_peers(self) -> list[Address]:
@@ -378,7 +387,10 @@ class WorkerRuntime:
         self.node.finish_job(job)
 
     def _check_cache_growth(self) -> None:
-        """Jobs and copies can fill the whole allowance within `MAINTENANCE_INTERVAL_S`."""
+        """Schedule the enforcement of the memory limit, if the limit is imminent.
+
+        Jobs and copies can fill the whole allowance within `MAINTENANCE_INTERVAL_S`.
+        """
         if self._memory.is_limit_imminent():
             asyncio.get_running_loop().call_soon(self._enforce_memory_limit)
 
@@ -407,7 +419,10 @@ class WorkerRuntime:
                 await asyncio.sleep(align_delay_s(MAINTENANCE_INTERVAL_S))
 
     async def _continue_trimming(self) -> None:
-        """Only this thread may release free blocks, since it may allocate them at any time."""
+        """Release free cache blocks in small steps, until the next maintenance.
+
+        Only this thread may release free blocks, since it may allocate them at any time.
+        """
         deadline_s = get_time_s() + MAINTENANCE_INTERVAL_S
         await asyncio.sleep(TRIM_INTERVAL_S)
         for cache in self.node.caches:

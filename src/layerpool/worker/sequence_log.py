@@ -17,7 +17,10 @@ class SequenceLogReplica:
         self._entries: dict[int, LogEntry] = {}
 
     def apply_update(self, update: SequenceLog) -> None:
-        """Entries that a new base epoch does not repeat describe caches that no longer exist."""
+        """Merge `update` into the log.
+
+        Entries that a new base epoch does not repeat describe caches that no longer exist.
+        """
         previous_entries = self._entries
         if update.base != self._base:
             self._entries = {}

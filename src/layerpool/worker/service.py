@@ -204,7 +204,7 @@ class Worker:
             self._endpoint.set_revoked_certificates(newest)
 
     def _update_pool_limits(self, coordinator: str, limits: StoredPoolLimits | None) -> None:
-        """Selects among the coordinators like `_update_revoked_certificates`."""
+        """Apply the newest pool limits of any connected coordinator."""
         if limits is not None:
             names = {connection.peer.name for connection in self._connections.values()}
             entries = self._pool_limits | {coordinator: limits}
@@ -212,7 +212,9 @@ class Worker:
             self.on_pool_limits(max(self._pool_limits.values(), key=lambda e: e.revision).content)
 
     def _save_addresses(self, addresses: list[Address]) -> None:
-        """`addresses` is empty until the coordinator has read the store.
+        """Add the coordinators' `addresses`, and save them for the next start.
+
+        `addresses` is empty until the coordinator has read the store.
 
         A coordinator may advertise a wrong address, so those at which one answers are saved too.
         """
@@ -276,7 +278,10 @@ class Worker:
             await asyncio.sleep(delay_s * get_random().uniform(0.5, 1.5))
 
     def _update_address(self) -> Address:
-        """After a change, the worker registers again with each coordinator."""
+        """Select and return the address to advertise.
+
+        After a change, the worker registers again with each coordinator.
+        """
         if not self._registered_incarnations:
             self._host_selector.clear_selection()
         host = self._host_selector.select_host(self._source_hosts, self._pool_addresses)
@@ -332,7 +337,10 @@ class Worker:
             self._registered_incarnations.pop(connection.peer_incarnation, None)
 
     def _check_model(self, connection: Connection, welcome: Welcome) -> None:
-        """Only a coordinator with a lease changes the model: any other may have a stale policy."""
+        """Raise an error if the coordinator of `welcome` has another model.
+
+        Only a coordinator with a lease changes the model: any other may have a stale policy.
+        """
         manifest, digest = welcome.manifest, self._model_digest or self._expected_model_digest
         if self._model_config is not None and digest == manifest.digest:
             # Follow a change of the costs, but not a lasting difference between coordinators.

@@ -111,7 +111,7 @@ async def release_etcd_for_restore(
     context: ssl.SSLContext,
     data_directory: Path,
 ) -> None:
-    """If `source` was just restored, back up the stopped pool in `target`, and delete its policy.
+    """Back up the stopped pool in `target` and delete its policy, if `source` was just restored.
 
     `copy_to_etcd` then replaces the other entries.
     """
@@ -153,7 +153,9 @@ async def release_etcd_for_restore(
 async def _check_no_coordinator(
     store: EtcdStore, policy: PoolPolicy, context: ssl.SSLContext, refusal_path: Path
 ) -> None:
-    """A coordinator that is cut off from etcd, or waits for a model, runs without a lease.
+    """Raise `LayerpoolError` if a coordinator of the pool answers or has a lease.
+
+    A coordinator that is cut off from etcd, or waits for a model, runs without a lease.
 
     A refusal persists. Otherwise a service manager would retry until that coordinator restarts.
     """
@@ -312,7 +314,10 @@ def _delete_snapshot(path: Path) -> None:
 
 
 async def _verify_backup(store: SqliteStore) -> tuple[PoolAuthority, PoolPolicy]:
-    """The only check of a backup's content, both when it is written and when it is restored."""
+    """Check a backup's integrity, and return its authority and policy.
+
+    This is the only check of its content, both when it is written and when it is restored.
+    """
     await store.check_integrity()
     authority_entry, policy_entry = await store.get(AUTHORITY_KEY), await store.get(POLICY_KEY)
     if authority_entry is None or policy_entry is None:

@@ -79,7 +79,7 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
 
 
 async def read_lease_condition(store: Store, model: Model) -> dict[str, int] | None:
-    """Implements `LeaseCondition`: the stored policy names `model`, and has not changed since."""
+    """Implement `LeaseCondition`: the stored policy names `model`, and has not changed since."""
     if (entry := await store.get(POLICY_KEY)) is None:
         return None
     policy = decode_document(entry.value, PoolPolicy, POLICY_KEY)
@@ -97,7 +97,7 @@ async def wait_for_model_change(
 async def has_pool_model(
     config: CoordinatorConfig, store: Store, policies: PolicyCache, model: Model
 ) -> bool:
-    """Implements `ModelCheck`."""
+    """Implement `ModelCheck` with the stored policy."""
     policy = await policies.refresh_policy(store)
     return _is_pool_model(config, policy, model, identify_model(model))
 
@@ -166,7 +166,10 @@ def _get_pool_manifest(
 
 
 def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDirectory:
-    """A pool that has the checkpoint's original tokenizer keeps it, and so its prompts."""
+    """Return `model` with the tokenizer that the pool uses.
+
+    A pool that has the checkpoint's original tokenizer keeps it, and so its prompts.
+    """
     if policy.model.is_same_model(identify_model(model)):
         return model
     original = ModelIdentity("", model.manifest.digest, model.original_tokenizer_digest)

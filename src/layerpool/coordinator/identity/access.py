@@ -244,7 +244,10 @@ class AccessService:
     def _select_coordinator_name(
         self, request: EnrollCoordinator, policy: PoolPolicy, worker_names: set[str]
     ) -> str:
-        """A machine that has lost its disk is known by its address, not by its host name."""
+        """Return the name that the requester's address already has, or else an unused one.
+
+        A machine that has lost its disk is known by its address, not by its host name.
+        """
         addresses = {
             name: address
             for name, address in self._granted_addresses.items()

@@ -14,7 +14,7 @@ logger = logging.getLogger(__name__)
 
 
 async def wait_for_address_change(config: CoordinatorConfig, advertised_host: str) -> None:
-    """Never return if an option sets the address."""
+    """Return once the advertised address is replaced, or never if an option sets it."""
     if config.advertise_host or config.host != "0.0.0.0":
         await asyncio.Event().wait()
     matches = (item for item in list_interfaces() if item.host == advertised_host)

@@ -98,7 +98,10 @@ async def resolve_state(
 
 
 def select_store_kind(config: CoordinatorConfig, current_kind: StoreKind) -> StoreKind:
-    """A SQLite pool may move to etcd. Any other change needs a backup and a restore."""
+    """Return the kind of store that `config` selects for an existing pool.
+
+    A SQLite pool may move to etcd. Any other change needs a backup and a restore.
+    """
     if current_kind == "sqlite":
         if config.etcd_endpoints:
             return "external"
@@ -111,7 +114,10 @@ def select_store_kind(config: CoordinatorConfig, current_kind: StoreKind) -> Sto
 
 
 def _check_no_pool(data_directory: Path, is_joining: bool) -> None:
-    """A directory without coordinator.json must not replace its pool by an empty one."""
+    """Raise `LayerpoolError` if `data_directory` has files of a pool.
+
+    A directory without coordinator.json must not replace its pool by an empty one.
+    """
     if (data_directory / RESTORED_STORE_FILE_NAME).exists():
         raise LayerpoolError(
             f"the restore into {data_directory} was interrupted; run `layerpool restore` again"
@@ -129,7 +135,10 @@ def _check_no_pool(data_directory: Path, is_joining: bool) -> None:
 
 
 async def _select_creator_token_id(data_directory: Path, name: str) -> str:
-    """If a backup has revoked `name`, only the id of a later token gives a valid certificate."""
+    """Return the token id for the certificate of the pool's creator.
+
+    If a backup has revoked `name`, only the id of a later token gives a valid certificate.
+    """
 
     def add_later_token(policy: PoolPolicy) -> None:
         if policy.revoked_nodes.get(name) == len(policy.tokens):

@@ -24,7 +24,7 @@ class NameRegistration:
         self._address = address
 
     async def read_lease_condition(self) -> dict[str, int] | None:
-        """Implements `LeaseCondition`: no coordinator at another address has the name."""
+        """Implement `LeaseCondition`: no coordinator at another address has the name."""
         key = COORDINATOR_PREFIX + self._name
         if (entry := await self._store.get(key)) is None:
             return {key: 0}
@@ -32,7 +32,7 @@ class NameRegistration:
         return {key: entry.revision} if is_own else None
 
     async def wait_until_free(self) -> None:
-        """Raises `StoreUnavailableError`."""
+        """Wait until no other address has the name. May raise `StoreUnavailableError`."""
         if await self.read_lease_condition() is None:
             logger.warning(
                 "a coordinator at another address has the name %s, so this one serves nothing "

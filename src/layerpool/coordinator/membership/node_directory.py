@@ -34,7 +34,7 @@ class NodeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def is_in_service(session: WorkerSession, drained_nodes: Collection[str]) -> bool:
-    """Whether the worker would count as down, not as off, if it disconnected now."""
+    """Return whether the worker would count as down, not as off, if it disconnected now."""
     report = session.report
     is_leaving = session.name in drained_nodes or bool(report and report.is_paused)
     return not is_leaving or bool(report and report.owned_layers)
@@ -78,7 +78,10 @@ class NodeDirectory:
         )
 
     def record_incompatibility(self, name: str, reason: str) -> None:
-        """A refused worker retries every few seconds, which is not worth a write each time."""
+        """Record why a worker was refused, if the reason is new or the record is old.
+
+        A refused worker retries every few seconds, which is not worth a write each time.
+        """
         record = self.records.get(name, NodeRecord())
         if record.incompatibility != reason or _get_age_s(record) > LAST_SEEN_RESOLUTION_S:
             self._unsaved[name] = msgspec.structs.replace(
@@ -86,7 +89,10 @@ class NodeDirectory:
             )
 
     async def synchronize_records(self, workers: WorkerRegistry, members: Iterable[str]) -> None:
-        """`members` are those of the layout; a store from before this key has no other list."""
+        """Read the stored records, and write those that are newer here.
+
+        `members` are those of the layout; a store from before this key has no other list.
+        """
         await self._read_records()
         if not self._revision:
             self._unsaved = dict.fromkeys(members, NodeRecord()) | self._unsaved
@@ -140,7 +146,10 @@ class NodeDirectory:
 
 
 async def load_workers(store: Store, name_prefix: str = "") -> dict[str, PeerIdentity]:
-    """One that enrolled after a restored backup has no certificate id, once it has connected."""
+    """Return the identities of the known workers whose names start with `name_prefix`.
+
+    A worker that enrolled after a restored backup has no certificate id, once it has connected.
+    """
     names = await NodeDirectory(store).load_names()
     workers = {n: PeerIdentity(n, "worker", "") for n in names if n.startswith(name_prefix)}
     for value, _ in (await store.get_prefix(ENROLLED_WORKER_PREFIX + name_prefix)).values():
@@ -154,6 +163,9 @@ def _get_age_s(record: NodeRecord) -> float:
 
 
 def _is_newer(record: NodeRecord, stored: NodeRecord) -> bool:
-    """A stored time in the future is from a wrong clock, and loses."""
+    """Return whether `record` replaces `stored`.
+
+    A stored time in the future is from a wrong clock, and loses.
+    """
     is_future = _get_age_s(stored) < -LAST_SEEN_RESOLUTION_S
     return is_future or (record.last_seen_unix_time_s or 0) > (stored.last_seen_unix_time_s or 0)

@@ -75,7 +75,10 @@ class SwitchSurveyor:
         self._busy_s = -math.inf  # when requests last ran
 
     def is_survey_due(self) -> bool:
-        """It stays due until its result is stored. Without rebalancing, no plan would use that."""
+        """Return whether the switches need a survey.
+
+        A survey stays due until its result is stored. Without rebalancing, no plan would use that.
+        """
         state, (names, port_rate) = self._get_state(), self._select_participants()
         stored = state.switch_map
         unlabelled = {name for name in names if not self._get_label(name)}
@@ -95,7 +98,10 @@ class SwitchSurveyor:
         )
 
     async def maintain_forever(self, is_manager: Callable[[], bool]) -> None:
-        """All coordinators follow the arrivals and the load, and the manager runs the surveys."""
+        """Run a survey whenever one is due.
+
+        All coordinators follow the arrivals and the load, and the manager runs the surveys.
+        """
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
             participants, now_s = self._select_participants(), get_time_s()
@@ -151,7 +157,10 @@ class SwitchSurveyor:
     async def _run_survey(
         self, participants: _Participants, has_groups: bool
     ) -> list[Group] | None:
-        """Known groups keep the pool's traffic off the uplinks, and end only by the strict test."""
+        """Run a survey's rounds and return its groups, or None if rebalancing is disabled.
+
+        Known groups keep the pool's traffic off the uplinks, and end only by the strict test.
+        """
         slow_ratio = BUSY_SLOW_RATIO if self._is_busy() and not has_groups else SLOW_RATIO
         survey = survey_switches(participants.names, slow_ratio, get_random())
         transfers = next(survey)

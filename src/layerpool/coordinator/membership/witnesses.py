@@ -38,14 +38,20 @@ class WitnessSession:
         self._last_update: GenerationUpdate | None = None
 
     async def request_report(self) -> None:
-        """A renewal waits for a frozen coordinator, so the worker can object before it."""
+        """Request the worker's witness report, and verify it.
+
+        A renewal waits for a frozen coordinator, so the worker can object before it.
+        """
         for needs_renewal in (False, True) if self._guard.needs_confirmation else (False,):
             self._connection.send(WitnessRequest(needs_renewal))
             report, _ = await self._connection.receive_expected(WitnessReport)
             await self.verify_report(report, can_confirm=needs_renewal)
 
     async def verify_report(self, report: WitnessReport, can_confirm: bool = True) -> None:
-        """If the store is unavailable, the worker stays, and the guard withholds the lease."""
+        """Check the store against the generation and the peer list in `report`.
+
+        If the store is unavailable, the worker stays, and the guard withholds the lease.
+        """
         if self._peer_lists.merge_signed_peer_list(report.signed_peer_list):
             raise PeerRefusedError("this coordinator's disk is old; it waits for the others")
         self._record_generation(report, can_confirm)
@@ -53,7 +59,10 @@ class WitnessSession:
         self._check_store()
 
     def handle_message(self, message: WitnessReport | GenerationRenewal) -> None:
-        """Does not wait for the store, since heartbeats share the connection."""
+        """Handle a worker's report or renewal.
+
+        This does not wait for the store, since heartbeats share the connection.
+        """
         if isinstance(message, GenerationRenewal):
             self._guard.request_generation()
             return
@@ -63,7 +72,7 @@ class WitnessSession:
 
     @contextlib.contextmanager
     def send_updates(self) -> Iterator[None]:
-        """Within the block, the worker receives each generation."""
+        """Send each new generation to the worker while the block runs."""
         self._guard.witnesses.add(self)
         try:
             self.send_update()

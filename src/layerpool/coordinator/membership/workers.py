@@ -152,7 +152,10 @@ class WorkerRegistry:
         degraded_nodes: Collection[str],
         coordinators: list[tuple[str, Address]],
     ) -> WeightSources:
-        """`switch` is the recipient's. `coordinators` are those that have the layer's file."""
+        """Return the nodes from which a worker can download `layer`.
+
+        `switch` is the recipient's. `coordinators` are those that have the layer's file.
+        """
         peers, origins, degraded_nodes = [], list(coordinators), set(degraded_nodes)
         for name, session in self.sessions.items():
             if session.registration.is_origin and session.is_responsive:

@@ -198,7 +198,10 @@ def _update_imports(
 
 
 def _is_unchanged_file(source: Path, directory: Path) -> bool:
-    """Its import stays, although this release may derive other settings from a GGUF file."""
+    """Return whether the file `source` is unchanged since its import into `directory`.
+
+    Its import stays, although this release may derive other settings from a GGUF file.
+    """
     if (stamp_path := directory / FILE_STAMP_FILE_NAME).exists():
         return stamp_path.read_bytes() == _hash_file_states([source])
     import_time_ns = (directory / MANIFEST_FILE_NAME).stat().st_mtime_ns
@@ -213,7 +216,7 @@ def _get_last_use_ns(directory: Path) -> int:
 
 
 def _omits_tool_template(source: Path, stamp_path: Path) -> bool:
-    """Whether the unchanged `source` was imported without its template for tools."""
+    """Return whether the unchanged `source` was imported without its template for tools."""
     template_path = _get_tool_template_path(source)
     return (
         stamp_path.exists()
@@ -230,7 +233,10 @@ def _get_tool_template_path(source: Path) -> Path:
 
 
 def _compute_source_stamp(path: Path, has_tool_template: bool = True) -> bytes:
-    """A copy can preserve a file's size and modification time, but not its change time."""
+    """Return a hash of the states of the checkpoint's files.
+
+    A copy can preserve a file's size and modification time, but not its change time.
+    """
     paths = sorted((path if path.is_dir() else path.parent).iterdir())
     paths += [_get_tool_template_path(path)] * has_tool_template
     return _hash_file_states(paths)
@@ -247,7 +253,10 @@ def _hash_file_states(paths: list[Path]) -> bytes:
 
 
 def _report_revision(source: str, revision: str) -> None:
-    """A name stays at the revision of its first import, so that a restart changes no token."""
+    """Log a warning if the cached checkpoint has another revision than the import.
+
+    A name stays at the revision of its first import, so that a restart changes no token.
+    """
     from layerpool.models.llama.repository import find_cached_revision
 
     cached_revision = find_cached_revision(source)

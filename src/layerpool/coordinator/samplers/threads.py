@@ -98,7 +98,10 @@ class SamplerThreads:
         del self._queues[flow_id]
 
     def _run_slice(self, queue: _Queue) -> list[SamplerResult]:
-        """Runs on a thread. The event loop meanwhile only appends to `queue`."""
+        """Compute results from `queue` for up to `SLICE_CPU_S`.
+
+        This runs on a thread. The event loop meanwhile only appends to `queue`.
+        """
         results = []
         cpu_s = get_thread_time_s()
         deadline_s = cpu_s + SLICE_CPU_S

@@ -63,7 +63,9 @@ def diagnose_outage(
     min_worker_count: int,
     missing_layers: Collection[int],
 ) -> Diagnosis:
-    """`pipeline_states` has None for a pipeline without a reachable leader.
+    """Return the cause of an outage and its remedy.
+
+    `pipeline_states` has None for a pipeline without a reachable leader.
 
     No connected node can supply the weights of `missing_layers`.
     """
@@ -144,7 +146,10 @@ def _diagnose_weight_sources(nodes: list[NodeStatus], has_weight_source: bool) -
 def _diagnose_shortage(
     workers: list[NodeStatus], isolated_names: Collection[str], has_memory: bool, missing_bytes: int
 ) -> Diagnosis:
-    """Workers that are out of service come first; more memory is the last remedy."""
+    """Return why the usable workers lack `missing_bytes`, and the remedies.
+
+    Workers that are out of service come first; more memory is the last remedy.
+    """
     amount = format_memory(missing_bytes)
     causes = list(_diagnose_absences(workers, isolated_names))
     if not causes:
@@ -257,7 +262,10 @@ def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
 
 
 def diagnose_clones(nodes: list[NodeStatus]) -> Iterator[Diagnosis]:
-    """Also a warning during an outage, since the pool may lack the clones' memory."""
+    """Yield a diagnosis if workers were refused for having cloned credentials.
+
+    It is also a warning during an outage, since the pool may lack the clones' memory.
+    """
     if items := [f"{host} (as {node.name})" for node in nodes for host in node.clone_hosts]:
         yield Diagnosis(
             "credentials_cloned",
@@ -287,7 +295,7 @@ def has_pending_drain(node: NodeStatus) -> bool:
 
 
 def is_switched_off(node: NodeStatus) -> bool:
-    """Whether `node` was out of service before it disconnected, and so is no fault."""
+    """Return whether `node` was out of service before it disconnected, and so is no fault."""
     return node.state == "unreachable" and bool(set(node.drain_reasons) - {"shutdown"})
 
 

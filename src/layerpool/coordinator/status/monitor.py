@@ -119,7 +119,10 @@ def get_isolated_names(reports: list[CoordinatorReport]) -> set[str]:
 
 
 def refine_pipeline_state(pipeline: PipelineStatus, nodes: list[NodeStatus]) -> PipelineStatus:
-    """A leader knows only that memory is short, not that the cause is a missing worker."""
+    """Return `pipeline`, as `unavailable` if it lacks memory while a worker is unusable.
+
+    A leader knows only that memory is short, not that the cause is a missing worker.
+    """
     workers = (node for node in nodes if not node.is_origin)
     states = {node.state for node in workers if node.pipeline_id in (pipeline.pipeline_id, None)}
     if pipeline.load.state == "insufficient_memory" and not states.issubset(USABLE_STATES):

@@ -19,7 +19,10 @@ def describe_nodes(
     healths: dict[str, MemberHealth],
     members: dict[str, MemberStatus],
 ) -> list[NodeStatus]:
-    """`healths` has the members of the pipelines whose leader is known."""
+    """Return the status of each connected, recorded or drained node.
+
+    `healths` has the members of the pipelines whose leader is known.
+    """
     pipeline_ids = state.layout.get_pipeline_ids()
     live_names = {name for name, session in sessions.items() if session.is_responsive}
     nodes = []

@@ -30,7 +30,10 @@ def sum_first_token_waits(reports: list[CoordinatorReport]) -> FirstTokenWait:
 
 
 def measure_pool(reports: list[CoordinatorReport], conditions: list[Fact]) -> Measures:
-    """Requests in a pipeline that does not serve make no progress, so they count as waiting."""
+    """Return the pool's measures for one sample of its history.
+
+    Requests in a pipeline that does not serve make no progress, so they count as waiting.
+    """
     loads = {x.pipeline_id: x.load for report in reports for x in report.pipelines}.values()
     running_count = sum(load.running_count for load in loads if load.state == "serving")
     cache_capacity = sum(load.cache_token_capacity for load in loads)
@@ -83,7 +86,10 @@ def list_pool_conditions(
 
 
 def describe_outage(outage: Diagnosis | None, coordinator: str) -> Fact:
-    """A coordinator without a diagnosis has no request ledger, or its etcd member cannot vote."""
+    """Return the fact that `coordinator` does not serve, with the cause.
+
+    A coordinator without a diagnosis has no request ledger, or its etcd member cannot vote.
+    """
     if outage is None:
         return Fact(
             "not_serving", "no_leader", f"{coordinator} waited for the request ledger or the store."

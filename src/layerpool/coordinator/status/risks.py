@@ -81,7 +81,9 @@ def _list_single_copies(
 def _set_loss_effects(
     manifest: ModelManifest, usable: list[NodeStatus], relay_names: Collection[str] = ()
 ) -> None:
-    """If the pool can spare a node's memory, it can spare that of every smaller node.
+    """Set the `loss_effect` of each node in `usable`.
+
+    If the pool can spare a node's memory, it can spare that of every smaller node.
 
     A drained node has memory only for its own layers, so that says nothing about others.
     """
@@ -101,7 +103,10 @@ def _set_loss_effects(
 
 
 def _list_drained_nodes(usable: list[NodeStatus]) -> list[NodeStatus]:
-    """An owner's pause and a schedule stop a worker anyway, so only a drain can be blocked."""
+    """Return the nodes that drain only because an administrator requested it.
+
+    An owner's pause and a schedule stop a worker anyway, so only a drain can be blocked.
+    """
     return [x for x in usable if x.state == "draining" and x.drain_reasons == ["administrator"]]
 
 

@@ -18,7 +18,10 @@ from layerpool.protocol.status import LossEffect, NodeStatus, PoolStatus, Switch
 def add_switches(
     manifest: ModelManifest, status: PoolStatus, workers: WorkerRegistry
 ) -> PoolStatus:
-    """The nodes of `status` have their labels; those without one get their inferred groups."""
+    """Return `status` with a description of each switch.
+
+    The nodes of `status` have their labels; those without one get their inferred groups.
+    """
     labels, switch_map = {node.switch for node in status.nodes}, workers.switch_map
     nodes = [replace(x, switch=switch_map.get_switch(x.name, x.switch)) for x in status.nodes]
     usable = [node for node in nodes if node.state in USABLE_STATES]

@@ -51,7 +51,10 @@ class ModelIdentity(msgspec.Struct, frozen=True):
     config_json: str = ""  # `ModelManifest.config`, which holds a synthetic model's costs
 
     def is_same_model(self, other: ModelIdentity) -> bool:
-        """`self` is the stored identity, whose tokenizer may be unknown."""
+        """Return whether `other` has the same weights and tokenizer.
+
+        `self` is the stored identity, whose tokenizer may be unknown.
+        """
         return self.digest == other.digest and self.tokenizer_digest in ("", other.tokenizer_digest)
 
 
@@ -97,7 +100,10 @@ class PoolPolicy(Document):
         return self.model.is_same_model(model) and not self.has_stale_plans
 
     def is_known_model(self, model: ModelIdentity) -> bool:
-        """A service that still names a previous model starts, and then loads the current one."""
+        """Return whether `model` is the current model or a previous one.
+
+        A service that still names a previous model starts, and then loads the current one.
+        """
         return any(known.is_same_model(model) for known in (self.model, *self.previous_models))
 
     def check_model(self, model: ModelIdentity) -> None:

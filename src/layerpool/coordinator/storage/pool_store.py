@@ -32,7 +32,10 @@ def list_store_files(data_directory: Path) -> list[str]:
 
 
 def commit_staged_store(data_directory: Path, state: CoordinatorState) -> None:
-    """The staged store must be closed, and its content durable."""
+    """Write `state`, and make the staged store the current one.
+
+    The staged store must be closed, and its content durable.
+    """
     sync_directory(data_directory)
     write_document(data_directory / STATE_FILE_NAME, state)
     rename_staged_store(data_directory)
@@ -48,7 +51,10 @@ def rename_staged_store(data_directory: Path) -> None:
 
 
 def require_store_path(data_directory: Path) -> Path:
-    """SQLite would turn a missing or empty file into an empty store, and delete its WAL."""
+    """Return the store's path. Raise `LayerpoolError` if the file is missing or empty.
+
+    SQLite would turn a missing or empty file into an empty store, and delete its WAL.
+    """
     rename_staged_store(data_directory)
     path = data_directory / SQLITE_FILE_NAME
     if not path.exists() or not path.stat().st_size:

@@ -298,7 +298,7 @@ class StoreGuard:
         return True
 
     async def _check_confirmation(self, reporters: dict[str, bool]) -> bool:
-        """The history contains the generations of `reporters`."""
+        """Return whether the store is confirmed. It has the generations of `reporters`."""
         if self._is_confirmed:
             return True
         policy = await self._policies.refresh_policy(self._store)

@@ -44,7 +44,10 @@ class StoreHistory(Document):
         return Generation(self.era, number, timeline_id, self.last_change, self.revoked_token_ids)
 
     def has_generation(self, generation: Generation) -> bool:
-        """Also true for a copy that was only started, if this store has changes that it lacks."""
+        """Return whether this history contains `generation`.
+
+        That includes a copy that was only started, if this store has changes that it lacks.
+        """
         if generation.era != self.era:
             return generation.era < self.era
         number, timeline_id = generation.number, generation.timeline_id
@@ -55,7 +58,10 @@ class StoreHistory(Document):
     def raise_generation(
         self, timeline_id: str, has_changes: bool = True, revoked_token_ids: Iterable[str] = ()
     ) -> StoreHistory:
-        """`timeline_id` must be unique to the calling process."""
+        """Return this history with one more generation.
+
+        `timeline_id` must be unique to the calling process.
+        """
         number = self.generation.number + 1
         others = [item for item in self.timelines.items() if item[0] != timeline_id]
         return StoreHistory(
@@ -66,7 +72,10 @@ class StoreHistory(Document):
         )
 
     def start_era(self, unix_time_s: float) -> StoreHistory:
-        """The time orders two restores of one backup, which know nothing of each other."""
+        """Return the empty history of a later era.
+
+        The time orders two restores of one backup, which know nothing of each other.
+        """
         known_era = (self.missing_generation or self.generation).era
         return StoreHistory(max(int(1000 * unix_time_s), known_era + 1))
 
@@ -79,7 +88,10 @@ async def read_history(store: Store) -> tuple[StoreHistory, int]:
 
 
 def sign_generation(generation: Generation, key: bytes) -> bytes:
-    """A generation can stop a pool, so a worker must not be able to forge one."""
+    """Return `generation`, encoded and preceded by its HMAC.
+
+    A generation can stop a pool, so a worker must not be able to forge one.
+    """
     content = msgspec.json.encode(generation)
     return hmac.digest(key, b"generation/" + content, "sha256") + content
 

@@ -96,7 +96,10 @@ def list_decoder_sections(config: LlamaConfig, layer_index: int) -> list[Section
 
 
 def _list_mlp_shapes(config: LlamaConfig) -> dict[str, Shapes]:
-    """The matrices of all experts are stacked into one tensor, as in GGUF."""
+    """Return the shapes of a layer's MLP tensors, by section.
+
+    The matrices of all experts are stacked into one tensor, as in GGUF.
+    """
     shape = (config.intermediate_size, config.hidden_size)
     if expert_count := config.expert_count:
         return {

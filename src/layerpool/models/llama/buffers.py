@@ -21,7 +21,10 @@ class BufferLayout(ctypes.Structure):
 
 
 def create_buffer_layout(config: LlamaConfig, token_count: int, max_bytes: int) -> BufferLayout:
-    """Only the input of the experts, which is as large as the activations, exceeds `max_bytes`."""
+    """Return the layout of a layer's work buffer for `token_count` tokens.
+
+    Only the input of the experts, which is as large as the activations, exceeds `max_bytes`.
+    """
     hidden_size, intermediate_size = config.hidden_size, config.intermediate_size
     query_size = config.query_head_count * config.head_size
     output_size = query_size + 2 * config.key_head_count * config.head_size

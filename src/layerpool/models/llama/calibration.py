@@ -49,7 +49,10 @@ class Rescaling:
 
 
 def list_calibration_tokens(vocabulary_size: int) -> list[int]:
-    """A vocabulary lists its control tokens first, and then its most common ones."""
+    """Return deterministic token ids from among the common tokens.
+
+    A vocabulary lists its control tokens first, and then its most common ones.
+    """
     first_id = vocabulary_size // 64
     id_count = min(COMMON_TOKEN_COUNT, vocabulary_size - first_id)
     words = blake3(b"calibration").digest(
@@ -157,7 +160,10 @@ def _sum_rows(rows: FloatArray) -> FloatArray:
 
 
 def _compute_importances(mean_squares: FloatArray, first_mean_squares: FloatArray) -> FloatArray:
-    """`MIN_IMPORTANCE` protects the channels that only other tokens activate."""
+    """Return each channel's importance, relative to the median channel.
+
+    `MIN_IMPORTANCE` protects the channels that only other tokens activate.
+    """
     mean_squares = mean_squares + first_mean_squares * np.float32(FIRST_TOKEN_SHARE)
     median = np.sort(mean_squares)[mean_squares.size // 2]
     if not 0 < median < np.inf:

@@ -65,7 +65,7 @@ def stack_experts(tensors: dict[str, Tensor], expert_count: int) -> dict[str, Te
 
 
 def read_stacked_rows(checkpoint: Checkpoint, tensor: Tensor, rows: range) -> ByteArray:
-    """As `Checkpoint.read_rows`, also for a result of `stack_experts`."""
+    """Read rows like `Checkpoint.read_rows`, also from a result of `stack_experts`."""
     if not tensor.experts:
         return checkpoint.read_rows(tensor, rows.start, rows.stop)
     row_count, parts = tensor.shape[1], []

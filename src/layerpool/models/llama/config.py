@@ -24,7 +24,10 @@ CACHE_TYPES = get_args(CacheType)  # in the order of native/jobs.h
 
 
 def is_quantizable(tensor_name: str, shape: tuple[int, ...]) -> bool:
-    """A router is small, and an error in its output selects another expert."""
+    """Return whether the tensor is a matrix other than a router.
+
+    A router is small, and an error in its output selects another expert.
+    """
     return len(shape) > 1 and not tensor_name.endswith(ROUTER_TENSOR_SUFFIX)
 
 

@@ -111,7 +111,10 @@ class LayerConverter:
             yield bytes(section.padding_bytes)
 
     def _rounds_every_matrix(self) -> bool:
-        """Rescaling would add an error to a matrix that keeps its weight type."""
+        """Return whether the conversion changes the weight type of every matrix.
+
+        Rescaling would add an error to a matrix that keeps its weight type.
+        """
         return all(
             section.weight_type != self._checkpoint.tensors[name].weight_type
             for layer_index in range(self._config.layer_count)

@@ -179,7 +179,10 @@ def is_import_current(source: str, directory: Path, compares_settings: bool = Tr
 
 
 def _list_tokenizer_digests(checkpoint: Checkpoint) -> Iterator[str]:
-    """An import with the original tokenizer is current too, because a pool can depend on it."""
+    """Yield the tokenizer digests that a current import of `checkpoint` may have.
+
+    An import with the original tokenizer is current too, because a pool can depend on it.
+    """
     if isinstance(checkpoint, SafetensorsCheckpoint):
         files = read_tokenizer_files(checkpoint.repository, applies_config=False)
         yield hash_tokenizer_files(files)
@@ -217,7 +220,7 @@ def create_manifest(
     layers: tuple[LayerFile, ...],
     kernels: Kernels | None,
 ) -> ModelManifest:
-    """Without `kernels`, the known answer is empty."""
+    """Return the manifest of an import. Without `kernels`, the known answer is empty."""
     return ModelManifest(
         name=checkpoint.name,
         backend="llama",
@@ -249,7 +252,10 @@ def _write_tokenizer_files(directory: Path, files: dict[str, bytes]) -> None:
 def _write_layers(
     checkpoint: Checkpoint, config: LlamaConfig, layers_directory: Path, kernels: Kernels
 ) -> tuple[LayerFile, ...]:
-    """A failure removes the directory, unless it existed, and so leaves no full disk behind."""
+    """Convert each layer, and write its file to `layers_directory`.
+
+    A failure removes the directory, unless it existed, and so leaves no full disk behind.
+    """
     converter, layers = LayerConverter(checkpoint, config, kernels), []
     with contextlib.ExitStack() as cleanup, _report_progress(count_model_bytes(config)) as advance:
         if not layers_directory.exists():

@@ -24,7 +24,7 @@ class Inspection(NamedTuple):
 def inspect_source(
     source: str, quantization: Quantization | None, input_type: InputType = "F32"
 ) -> Inspection:
-    """`source` is a checkpoint or a model directory."""
+    """Describe `source`, which is a checkpoint or a model directory."""
     if (Path(source) / MANIFEST_FILE_NAME).exists():
         if quantization or input_type != "F32":
             raise ModelError(

@@ -78,7 +78,10 @@ def list_instruction_sets() -> list[str]:
 
 
 def read_address(array: NDArray[Any]) -> int:
-    """`array` must be contiguous. The buffer protocol is several times faster than `.ctypes`."""
+    """Return the address of the data of `array`.
+
+    `array` must be contiguous. The buffer protocol is several times faster than `.ctypes`.
+    """
     if array.size and array.flags.writeable:
         return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
     return array.ctypes.data
@@ -118,7 +121,10 @@ class Kernels:
         self._create_context()
 
     def set_thread_count(self, thread_count: int) -> None:
-        """The next call that is not nested in another one replaces the thread pool."""
+        """Request `thread_count` threads for later kernels.
+
+        The next call that is not nested in another one replaces the thread pool.
+        """
         if not 1 <= thread_count <= MAX_THREAD_COUNT:
             raise KernelError(f"thread_count={thread_count} is outside 1..{MAX_THREAD_COUNT}")
         self._requested_thread_count = thread_count
@@ -181,7 +187,10 @@ class Kernels:
     def call_preemptible_kernel(
         self, name: str, yield_thread: YieldCallback, *arguments: object
     ) -> None:
-        """An exception cannot unwind C frames, so that of `yield_thread` is raised at the end."""
+        """Call a kernel that periodically calls `yield_thread`.
+
+        An exception cannot unwind C frames, so that of `yield_thread` is raised at the end.
+        """
         errors: list[BaseException] = []
 
         def run_callback() -> None:

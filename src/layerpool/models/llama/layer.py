@@ -78,5 +78,8 @@ class LlamaLayer:
 
 
 def _view_as_floats(activations: ByteArray) -> FloatArray:
-    """A view of a network frame can be unaligned; only then is it copied."""
+    """Return `activations` as an aligned float32 array.
+
+    A view of a network frame can be unaligned; only then is it copied.
+    """
     return np.require(np.ascontiguousarray(activations).view(np.float32), requirements="A")

@@ -45,7 +45,10 @@ class _WeightBuffer:
             yield_thread()
 
     def create_rows(self, section: Section) -> CheckedRows:
-        """The router and the norms are pseudorandom, so that rows select different experts."""
+        """Return placeholder weights for `section`.
+
+        The router and the norms are pseudorandom, so that rows select different experts.
+        """
         self._yield_thread()
         if section.name == "router" or section.name.endswith("_norm"):
             return CheckedRows.trust_rows(generate_section(section))

@@ -53,7 +53,7 @@ def _split_blocks(weights: FloatArray) -> FloatArray:
 def _round_quotients(
     dividends: FloatArray, divisors: np.typing.NDArray[np.floating], minimum: int, maximum: int
 ) -> FloatArray:
-    """A zero divisor gives zero."""
+    """Return the quotients, rounded and clipped. A zero divisor gives zero."""
     nonzero_divisors: FloatArray = np.where(divisors > 0, divisors, np.inf).astype(np.float32)
     quotients = dividends / nonzero_divisors
     np.rint(quotients, out=quotients).clip(minimum, maximum, out=quotients)

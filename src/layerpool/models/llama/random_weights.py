@@ -41,7 +41,10 @@ def generate_section(section: Section) -> ByteArray:
 
 
 def _generate_q4_8(section: Section) -> ByteArray:
-    """Steps and bases must keep every level within a signed byte."""
+    """Return pseudorandom Q4_8 rows for `section`.
+
+    Steps and bases must keep every level within a signed byte.
+    """
     shape = (section.row_count, section.row_size // BLOCK_SIZE, BLOCK_SIZE + 3)
     random_bytes = blake3(section.name.encode()).digest(math.prod(shape))
     blocks = np.frombuffer(random_bytes, np.uint8).reshape(shape)

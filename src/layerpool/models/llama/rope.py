@@ -49,7 +49,10 @@ class RopeSettings(msgspec.Struct, forbid_unknown_fields=True):
         return tuple(self._compute_frequency(index, head_size) for index in range(head_size // 2))
 
     def compute_query_scale(self) -> float | None:
-        """YaRN multiplies queries and keys by its attention factor. Scores get the square."""
+        """Return YaRN's factor for attention scores, or None for another RoPE type.
+
+        YaRN multiplies queries and keys by its attention factor. Scores get the square.
+        """
         if self.rope_type != "yarn":
             return None
         growth = 0.1 * _compute_logarithm(max(self.factor or 1, 1))

@@ -67,7 +67,10 @@ def apply_tokenizer_config(
 
 
 def create_metaspace_step(prepend_scheme: str) -> Document:
-    """The scheme "first" leaves the text after a special token without a space of its own."""
+    """Return a tokenizer's Metaspace step.
+
+    The scheme "first" leaves the text after a special token without a space of its own.
+    """
     return {
         "type": "Metaspace",
         "replacement": "\u2581",

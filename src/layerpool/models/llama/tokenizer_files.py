@@ -22,7 +22,10 @@ TOOL_TEMPLATE_FILE_NAME = "additional_chat_templates/tool_use.jinja"
 
 
 def read_tokenizer_files(repository: Repository, applies_config: bool = True) -> dict[str, bytes]:
-    """Without `applies_config`, return the original tokenizer: tokenizer.json is unchanged."""
+    """Return the content of the tokenizer's files, by name.
+
+    Without `applies_config`, this is the original tokenizer: tokenizer.json is unchanged.
+    """
     files = {TOKENIZER_FILE_NAME: repository.read_file(TOKENIZER_FILE_NAME)}
     original_config = repository.read_document(TOKENIZER_CONFIG_FILE_NAME)
     special_tokens = repository.read_document(SPECIAL_TOKENS_FILE_NAME)

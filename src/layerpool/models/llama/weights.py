@@ -120,7 +120,7 @@ def encode_q4_k(units: NDArray[np.float16], multiples: ByteArray, levels: ByteAr
 def encode_q4_8(
     units: NDArray[np.float16], steps: ByteArray, bases: NDArray[np.int8], levels: ByteArray
 ) -> ByteArray:
-    """`units` is `[row, group]`, and `steps` and `bases` are `[row, block]`."""
+    """Encode Q4_8 rows. `units` is `[row, group]`, and `steps` and `bases` are `[row, block]`."""
     padding = ((0, 0), (0, -levels.shape[1] % Q4_8_GROUP_BLOCK_COUNT))
     fields = (units, np.pad(steps, padding), np.pad(bases, padding))
     headers = np.dstack([field.view(np.uint8).reshape(*units.shape, -1) for field in fields])

@@ -76,7 +76,7 @@ class SyntheticBackend:
         return compute_known_answer()
 
     def set_thread_count(self, thread_count: int) -> None:
-        """The cost model describes one thread."""
+        """Do nothing, since the cost model describes one thread."""
 
     def get_statistics(self) -> dict[str, float]:
         return {
@@ -136,7 +136,10 @@ class _BudgetedLayer:
 
 
 def create_backend(manifest: ModelManifest, thread_count: int) -> SyntheticBackend:
-    """`thread_count` is unused: the cost model describes one thread."""
+    """Return a synthetic backend for `manifest`.
+
+    `thread_count` is unused: the cost model describes one thread.
+    """
     profile_path = os.environ.get(PROFILE_VARIABLE)
     return SyntheticBackend(
         parse_config(manifest.config), Path(profile_path) if profile_path else None
@@ -146,6 +149,6 @@ def create_backend(manifest: ModelManifest, thread_count: int) -> SyntheticBacke
 def create_probe_layers(
     manifest: ModelManifest, thread_count: int, yield_thread: YieldCallback
 ) -> ProbeLayers:
-    """A layer's cost includes sampling."""
+    """Return one probe layer, whose cost includes sampling."""
     layer = create_backend(manifest, thread_count).create_probe_layer()
     return ProbeLayers([layer], layer, manifest.activation_bytes)

@@ -65,7 +65,7 @@ def _has_synthetic_model(directory: Path) -> bool:
 def _create_manifest(
     config: SyntheticConfig, name: str, layers_directory: Path | None
 ) -> ModelManifest:
-    """Also write the layer files, unless `layers_directory` is None."""
+    """Return the manifest, and write the layer files unless `layers_directory` is None."""
     from layerpool.models.parallel import get_core_count, run_tasks  # workers do not need it
 
     model_bytes = config.layer_count * config.layer_weight_bytes

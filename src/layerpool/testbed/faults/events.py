@@ -76,7 +76,10 @@ class EventRunner:
                     task_group.create_task(self._run_event(index, event, start_s))
 
     def _can_be_local(self, event: Event) -> bool:
-        """Machines without a coordinator need not all ask for the status to find the leader."""
+        """Return whether `event` can target a host of this machine.
+
+        Machines without a coordinator need not all ask for the status to find the leader.
+        """
         has_coordinator = set(self._pool.spec.coordinator_names) & set(self._pool.local_hosts)
         return bool(has_coordinator) or event.targets != ("leader",)
 
@@ -162,7 +165,10 @@ class EventRunner:
             )
 
     def _get_speed_factor(self, fault: _Fault) -> float | None:
-        """A partition removes a node only if it separates it from every coordinator."""
+        """Return the factor that `fault` applies to its node's speed.
+
+        A partition removes a node only if it separates it from every coordinator.
+        """
         if fault.peers and not set(self._pool.spec.coordinator_names) <= set(fault.peers):
             return 1.0
         return fault.event.factor

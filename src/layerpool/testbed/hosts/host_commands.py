@@ -16,7 +16,7 @@ class HostCommands:
         self._network = network
 
     def build_command(self, host: str, data_directory: Path, arguments: list[str]) -> list[str]:
-        """`arguments` are those of the host's role."""
+        """Return the command line of `host`. `arguments` are those of the host's role."""
         role = "coordinator" if host in self._spec.coordinator_names else "worker"
         endpoint = self._network.endpoints[host]
         return [
@@ -31,7 +31,10 @@ class HostCommands:
     def list_coordinator_arguments(
         self, host: str, model_path: Path, join_token: str | None
     ) -> list[str]:
-        """`join_token` applies only to a pool with several coordinators."""
+        """Return the arguments of a coordinator.
+
+        `join_token` applies only to a pool with several coordinators.
+        """
         spec, options = self._spec, self._spec.options
         values = {
             "--model": model_path,
@@ -54,7 +57,7 @@ class HostCommands:
         return [*arguments, "--no-discovery", "--plain-http", *spec.coordinator_arguments]
 
     def list_worker_arguments(self, host: str, model_path: Path, join_token: str) -> list[str]:
-        """Only the origin reads `model_path`."""
+        """Return the arguments of a worker or of the origin. Only the origin reads `model_path`."""
         arguments = ["--join", join_token, "--no-discovery", *self._list_address_arguments(host)]
         if host == ORIGIN:
             return [*arguments, "--origin", str(model_path)]

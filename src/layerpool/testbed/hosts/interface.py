@@ -30,7 +30,10 @@ class Pool(ABC):
     def list_partition_pairs(
         self, host: str, peers: Iterable[str] | None = None, is_one_way: bool = False
     ) -> set[tuple[str, str]]:
-        """`peers` defaults to every other host and the clients. One-way: `host` cannot send."""
+        """Return the (source, destination) pairs that a partition of `host` blocks.
+
+        `peers` defaults to every other host and the clients. One-way: `host` cannot send.
+        """
         peers = [*self.spec.host_names, LOAD_GENERATOR] if peers is None else peers
         pairs = {(host, peer) for peer in peers if peer != host}
         return pairs if is_one_way else pairs | {(peer, host) for _, peer in pairs}
@@ -57,15 +60,18 @@ class Pool(ABC):
 
     @abstractmethod
     def set_prefetch_enabled(self, is_enabled: bool) -> None:
-        """A warm-up must not fill the workers' disks beyond what the scenario allows."""
+        """Enable or disable the workers' prefetching.
+
+        A warm-up must not fill the workers' disks beyond what the scenario allows.
+        """
 
     @abstractmethod
     def limit_link(self, host: str, bytes_per_s: float | None) -> None:
-        """None restores the rate of the spec."""
+        """Limit the link of `host`. None restores the rate of the spec."""
 
     @abstractmethod
     def limit_memory(self, host: str, memory_bytes: int | None) -> None:
-        """None restores the limit of the spec."""
+        """Limit the memory of `host`. None restores the limit of the spec."""
 
     @abstractmethod
     def reclaim_host(self, host: str, is_reclaimed: bool = True) -> None:
@@ -90,7 +96,7 @@ class Pool(ABC):
 
     @abstractmethod
     def kill_host(self, host: str, disk: Literal["keep", "empty", "old"] = "keep") -> None:
-        """SIGKILL `host`. `disk="old"` restores the copy that `snapshot_disk` made."""
+        """Send SIGKILL to `host`. `disk="old"` restores the copy that `snapshot_disk` made."""
 
     @abstractmethod
     def snapshot_disk(self, host: str) -> None: ...

@@ -36,7 +36,10 @@ class LauncherState(msgspec.Struct):
 
 
 def create_network(spec: PoolSpec, state: LauncherState, cleanup: CleanupProcess) -> Network:
-    """Coordinators and their store know each other by address, so a restart keeps them."""
+    """Return the network of the hosts: namespaces, or else loopback.
+
+    Coordinators and their store know each other by address, so a restart keeps them.
+    """
     is_limited = spec.link_bytes_per_s is not None and spec.options.use_namespaces
     kind = state.network_kind or ("namespaces" if is_limited else "loopback")
     if kind == "namespaces":

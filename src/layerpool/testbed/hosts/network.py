@@ -54,7 +54,7 @@ class Network:
         raise LayerpoolError("uplink limits need network namespaces")
 
     def set_blocked_pairs(self, pairs: Iterable[tuple[str, str]]) -> None:
-        """Silently drop the packets of exactly these (source, destination) host pairs."""
+        """Drop the packets of exactly these (source, destination) host pairs, without an error."""
         raise LayerpoolError("partitions need network namespaces")
 
     def read_link_bytes(self) -> dict[str, tuple[int, int]]:

@@ -173,7 +173,10 @@ class LocalPool(Pool):
         self._save_state()
 
     def _start_coordinators(self) -> None:
-        """Members that joined earlier start together, for a quorum. New ones join one by one."""
+        """Start this machine's coordinators.
+
+        Members that joined earlier start together, for a quorum. New ones join one by one.
+        """
         hosts = [host for host in self.spec.coordinator_names if host in self.local_hosts]
         for host in sorted(hosts, key=lambda name: name not in self._state.joined_coordinators):
             self.start_host(host)
@@ -214,7 +217,10 @@ class LocalPool(Pool):
             self.confirm_store("--replace")
 
     def _get_coordinator_arguments(self, host: str) -> list[str]:
-        """The first coordinator needs a join token only after it has lost its disk."""
+        """Return the arguments of the coordinator `host`.
+
+        The first coordinator needs a join token only after it has lost its disk.
+        """
         access = self._state.access
         has_pool = (self.get_data_directory(host) / ACCESS_FILE_NAME).exists()
         needs_token = host != self.spec.coordinator_names[0] or not has_pool

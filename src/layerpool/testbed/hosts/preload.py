@@ -114,7 +114,10 @@ class LocalPreloader(Preloader):
         self._futures.append(self._executor.submit(self._write_needed_layer, host, layer))
 
     def _write_needed_layer(self, host: str, layer: int) -> None:
-        """After a failure, the worker downloads the layer itself."""
+        """Write `layer` to the disk of `host`, if it is still needed.
+
+        After a failure, the worker downloads the layer itself.
+        """
         if not self._is_needed(host, layer):
             self._submitted.discard((host, layer))
             return

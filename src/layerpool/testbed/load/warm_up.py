@@ -94,7 +94,7 @@ class WarmUp:
         self._monitor.interval_s = POLL_INTERVAL_S
 
     async def calibrate_planner(self, load: LoadGenerator) -> None:
-        """At true cost and link rates, let the planner measure nodes and place the layers."""
+        """Let the planner measure nodes and place the layers, at true cost and link rates."""
         await self._set_rebalancing(True)
         await self._wait_for_link_estimates()
         await self._wait_for_switch_survey()
@@ -106,7 +106,7 @@ class WarmUp:
         await load.cancel_requests()
 
     async def reach_steady_state(self, load: LoadGenerator) -> None:
-        """With a fixed plan and unlimited links, fill the caches at a fraction of the cost."""
+        """Fill the caches at a fraction of the cost, with a fixed plan and unlimited links."""
         await self._set_rebalancing(False)
         await self._set_links_limited(False)
         await self._set_cost_scale("prefill", WARM_UP_COST_SCALE)
@@ -173,7 +173,10 @@ class WarmUp:
         )
 
     async def _wait_for_switch_survey(self) -> None:
-        """The next steps lift the limits of the links that it measures."""
+        """Wait until the survey of the switches has ended.
+
+        The next steps lift the limits of the links that it measures.
+        """
         await self._wait_for_step(
             "inferring switches",
             lambda: (

@@ -33,7 +33,7 @@ class DraftTable:
         self._drafts: dict[int, _Draft] = {}  # by sequence index
 
     def record_draft(self, index: int, start: int, layer_caches: Iterable[LayerLengths]) -> None:
-        """A job has written the entries of a draft from the position `start` on."""
+        """Record that a job has written the entries of a draft from the position `start` on."""
         if index not in self._drafts or self._drafts[index].start != start:
             self._drafts[index] = _Draft(start, WeakSet())
         self._drafts[index].layer_caches.update(layer_caches)

@@ -119,7 +119,7 @@ class PagedCache:
         return self.layers[layer].lengths[indexes] * (indexes >= 0)
 
     def is_populated(self, layer_cache: LayerCache) -> bool:
-        """Whether scattered writes to the layer cause only a few page faults."""
+        """Return whether scattered writes to the layer cause only a few page faults."""
         unpopulated_count = self._next_block - layer_cache.populated_block_count
         return unpopulated_count * self._block_bytes <= MAX_UNPOPULATED_BYTES
 
@@ -277,7 +277,7 @@ class PagedCache:
             self.resize_memory()
 
     def _release_blocks(self, sorted_blocks: list[int]) -> None:
-        """Also release the pages that `sorted_blocks` share with other free blocks."""
+        """Release the pages of `sorted_blocks`, including those shared with other free blocks."""
         self.trim_count += 1
         self._resident_free_blocks.difference_update(sorted_blocks)
         self._free_blocks.sort()  # it remains a heap
@@ -364,7 +364,10 @@ class PagedCache:
             self._resize_block_tables(2 * column_count)
 
     def _extend_sequence_tables(self) -> None:
-        """New sequences can arrive from peers long before the `LiveSequences` that frees others."""
+        """Double the number of sequence indexes.
+
+        New sequences can arrive from peers long before the `LiveSequences` that frees others.
+        """
         row_count = len(self._block_counts)
         self._free_indexes += range(row_count, 2 * row_count)
         self._block_counts = np.pad(self._block_counts, (0, row_count))

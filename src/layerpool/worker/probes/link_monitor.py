@@ -164,7 +164,10 @@ class LinkMonitor:
         self._fall_count += 1
 
     async def check_forever(self, get_peers: Callable[[], list[Address]]) -> None:
-        """While frames stay late, the traffic between two checks can replace the second one."""
+        """Check the link's estimate whenever the link requests it.
+
+        While frames stay late, the traffic between two checks can replace the second one.
+        """
         while True:
             await self._link.needs_check.wait()
             await self._check_estimate(get_peers())

@@ -49,7 +49,10 @@ def run_model_probe(
     free_bytes: int,
     yield_thread: YieldCallback,
 ) -> ModelProbeResult:
-    """Runs on the compute thread. A model that it cannot run must not stop the one that it does."""
+    """Measure another model's costs on the compute thread, or return the error.
+
+    A model that this worker cannot run must not stop the one that it does.
+    """
     try:
         if free_bytes < PROBE_MEMORY_BYTES:
             raise LayerpoolError(
@@ -93,7 +96,10 @@ class _ModelProbe:
             yield_thread()
 
     def measure_costs(self) -> ModelCosts:
-        """The thread has work throughout, so its share of a core is one that it can sustain."""
+        """Time the layers for several rounds, and return their costs.
+
+        The thread has work throughout, so its share of a core is one that it can sustain.
+        """
         start_s, start_cpu_s = get_time_s(), get_thread_time_s()
         self._time_layers("warm-up", 1)
         for round_count in itertools.count(1):
@@ -154,7 +160,10 @@ class _ModelProbe:
             self._yield_untimed()
 
     def _create_layout(self, row_count: int, token_count: int, position: int) -> BatchLayout:
-        """Rows take the cache's blocks in turn, so that their keys and values come from memory."""
+        """Return the layout of `row_count` rows of `token_count` tokens at `position`.
+
+        Rows take the cache's blocks in turn, so that their keys and values come from memory.
+        """
         width = (position + token_count) // BLOCK_TOKEN_COUNT + 1
         blocks = np.arange(self._next_block, self._next_block + row_count * width, dtype=np.int32)
         self._next_block = (self._next_block + len(blocks)) % self._block_count

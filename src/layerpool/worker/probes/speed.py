@@ -85,7 +85,10 @@ class SpeedProbe:
         return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
 
     def _create_activations(self, layout_index: int) -> ByteArray:
-        """New values in each step select other experts, which are not in the processor's cache."""
+        """Return the input of one probe step.
+
+        New values in each step select other experts, which are not in the processor's cache.
+        """
         activations = self._activations[: len(self._layouts[layout_index].token_rows)]
         if self._active_expert_ratio:
             values = activations.view(np.float32)
@@ -107,7 +110,10 @@ class SpeedProbe:
 
 
 def select_durations(cpu_durations_s: list[float], elapsed_durations_s: list[float]) -> list[float]:
-    """CPU time excludes stalls, but Windows counts it in ticks of 15.6 ms."""
+    """Return the CPU durations, or the elapsed ones if the CPU clock is coarse.
+
+    CPU time excludes stalls, but Windows counts it in ticks of 15.6 ms.
+    """
     pairs = zip(cpu_durations_s, elapsed_durations_s, strict=True)
     has_ticks = any(not 0 < cpu_s < elapsed_s + MAX_CLOCK_ERROR_S for cpu_s, elapsed_s in pairs)
     return elapsed_durations_s if has_ticks else cpu_durations_s

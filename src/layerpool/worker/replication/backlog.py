@@ -45,7 +45,7 @@ class Backlog:
         return selection
 
     def truncate_sequence(self, sequence_id: int, length: int) -> None:
-        """The source has no more than `length`. This applies to later selections too."""
+        """Limit a sequence's backlog to the source's `length`, in later selections too."""
         for lengths in (self.lengths, self._unselected_lengths):
             if sequence_id in lengths:
                 lengths[sequence_id] = min(lengths[sequence_id], length)

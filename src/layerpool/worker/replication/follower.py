@@ -261,11 +261,11 @@ class CacheFollower:
             await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
 
     def _is_needed(self, layer: int) -> bool:
-        """Whether tokens or the plan wait for the layer's entries."""
+        """Return whether tokens or the plan wait for the layer's entries."""
         return layer in self._node.owned_layers or self._node.holdings[layer].is_urgent
 
     def _is_third_copy(self, layer: int) -> bool:
-        """Whether two healthy owners have a replica, and nothing waits for this third copy."""
+        """Return whether two healthy owners have a replica, and nothing waits for this copy."""
         node = self._node
         writers = [
             name
@@ -315,7 +315,10 @@ class CacheFollower:
             source.needs_request.set()
 
     def _limit_pushes(self) -> None:
-        """Third copies are suspended first, and then the standbys without weights in memory."""
+        """Suspend or resume the pushes for standbys, to keep them within the link's rate.
+
+        Third copies are suspended first, and then the standbys without weights in memory.
+        """
         node, limiter = self._node, self._push_limiter
         standbys = sorted(
             (node.holdings[layer] for layer in self._writers if layer not in node.owned_layers),
@@ -391,7 +394,9 @@ class CacheFollower:
                     break
 
     def _is_quiet(self, source: Source) -> bool:
-        """Whether the last answer came in time and showed no gap, and no token could wait for one.
+        """Return whether the last answer came in time and showed no gap.
+
+        The result is False if a token could wait for a gap.
 
         A prompt owner polls whenever a chunk lacks entries.
         """
@@ -429,7 +434,10 @@ class CacheFollower:
         return verdict is Verdict.ACCEPT
 
     def _update_backlogs(self, source: Source, newest: CacheLengths) -> None:
-        """The newest lengths may include another writer's pushes that are still in transit."""
+        """Update the backlogs of `source` from its answer with the `newest` lengths.
+
+        The newest lengths may include another writer's pushes that are still in transit.
+        """
         request_s, serial, interrupted_layers = source.requests.popleft()
         was_late, source.is_late = source.is_late, get_time_s() - request_s > LATE_ANSWER_S
         if source.is_late:
@@ -539,7 +547,10 @@ class CacheFollower:
         return selection
 
     async def _pull_backlogs(self, source: Source, address: Address) -> None:
-        """Pulls have their own connection, so that they and the pushes are paced separately."""
+        """Pull from `source` whenever it has a backlog.
+
+        Pulls have their own connection, so that they and the pushes are paced separately.
+        """
         while True:
             await self._wait_for_backlog(source)
             async with self._endpoint.connect(address, "cache", "worker") as connection:
@@ -551,7 +562,10 @@ class CacheFollower:
                 )
 
     async def _wait_until_idle(self, source: Source) -> None:
-        """An idle connection would keep its rate, and its rank at the source, for a later copy."""
+        """Return once no backlog of `source` needs a pull.
+
+        An idle connection would keep its rate, and its rank at the source, for a later copy.
+        """
         await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
         while not all(
             self._pulls.is_complete(self._select_prompts(b) if key in self._prompt_layers else b)

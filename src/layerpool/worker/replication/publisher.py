@@ -102,7 +102,10 @@ class Subscription:
         return min(filter(None, (link.bytes_per_s, self.request.link_bytes_per_s)), default=0.0)
 
     def get_max_backlog_bytes(self, link: Link) -> int:
-        """For one push and for the connection's unsent bytes, which can no longer be dropped."""
+        """Return the limit on one push, and on the connection's unsent bytes.
+
+        Those can no longer be dropped.
+        """
         size_bytes = int(self.get_path_rate(link) * MAX_BACKLOG_DURATION_S) or MAX_BACKLOG_BYTES
         return min(max(size_bytes, MIN_BACKLOG_BYTES), MAX_BACKLOG_BYTES)
 
@@ -141,7 +144,7 @@ class CachePublisher:
                         subscription.needs_flush.set()
 
     async def serve_follower(self, connection: Connection) -> None:
-        """A connection carries either a subscription or pulls."""
+        """Serve a follower's connection, which carries either a subscription or pulls."""
         self._connections[connection] = None
         connection.select_reno()
         try:

@@ -55,7 +55,7 @@ class WeightDisk:
                 self.discard_download(layer)
 
     def accepts_layer(self, layer: int) -> bool:
-        """Whether a file for `layer` is missing, and has room."""
+        """Return whether a file for `layer` is missing, and has room."""
         if layer in self.files.layers or layer == self._stored_layer or not self.files.is_writable:
             return False
         return layer in self.downloads or self._select_evictions(layer) is not None

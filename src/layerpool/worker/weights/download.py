@@ -163,7 +163,10 @@ class WeightClient:
         return [name for name, key in self._corrupt_until_s if key == layer]
 
     def record_corruption(self, layer: int, download: Download) -> None:
-        """With several sources, the next download uses one, to identify the corrupt source."""
+        """Record that a download of `layer` failed its checksum.
+
+        With several sources, the next download uses one, to identify the corrupt source.
+        """
         names = list(download.sources)
         logger.warning("layer %d from %s failed its checksum", layer, ", ".join(map(repr, names)))
         self._single_source_layers.add(layer)
@@ -187,7 +190,10 @@ class WeightClient:
     async def download_layer(
         self, sources: WeightSources, download: Download, get_priority: Callable[[], Priority]
     ) -> Outcome:
-        """Only a holding uses origins: an idle one, or any if every peer is busy or has failed."""
+        """Download a layer from `sources`, and return the outcome.
+
+        Only a holding uses origins: an idle one, or any if every peer is busy or has failed.
+        """
         now_s, layer, traffic_class = get_time_s(), sources.layer, get_priority().traffic_class
         peers = list(sources.peers)
         if peers and sources.near_origin and traffic_class is not TrafficClass.PREFETCH:
@@ -199,14 +205,17 @@ class WeightClient:
         source_indexes = itertools.count()
 
         def get_source_priority(source_index: int) -> Priority:
-            """Of a layer's sources, one at a time is the link's first copy."""
+            """Return a source's priority, so that one source at a time is the link's first copy."""
             traffic_class, rank = get_priority()
             return Priority(traffic_class, rank + source_index * SOURCE_RANK_STEP)
 
         async def try_sources(
             candidates: Iterator[Source], admitted: asyncio.Event | None = None
         ) -> None:
-            """Only fallbacks have the event `admitted`."""
+            """Use the `candidates` in turn, while a range is unrequested.
+
+            Only fallbacks have the event `admitted`.
+            """
             while download.has_unrequested_range and (source := next(candidates, None)):
                 name = source[0]
                 is_corrupt = now_s < self._corrupt_until_s.get((name, layer), 0)
@@ -221,7 +230,10 @@ class WeightClient:
             await run_concurrently(*(try_sources(candidates) for _ in range(count)))
 
         async def use_fallbacks(group: list[Source], count: int) -> None:
-            """The first that answers decides, so that the origins together send a layer once."""
+            """Download from up to `count` fallbacks of `group` at once.
+
+            The first that answers decides, so that the origins together send a layer once.
+            """
             candidates, admitted = iter(group), asyncio.Event()
 
             async def try_first_source() -> None:
@@ -271,7 +283,10 @@ class WeightClient:
         get_priority: Callable[[], Priority],
         fallback_admitted: asyncio.Event | None,
     ) -> Outcome:
-        """COMPLETE means that no range was left to request."""
+        """Download ranges of `layer` from one source, and return the outcome.
+
+        COMPLETE means that no range was left to request.
+        """
         (name, address), link, outcome = source, self._endpoint.link, Outcome.COMPLETE
         busy_until_s = -math.inf  # a source that has sent a chunk is waited for until then
         was_throttled = name in self.degraded_nodes

@@ -110,7 +110,10 @@ class WeightFiles:
         return False
 
     def verify_file(self, layer: int, name: str) -> bool:
-        """Synced data has left the page cache, so this also measures the disk."""
+        """Return whether the file `name` has the digest of `layer`.
+
+        Synced data has left the page cache, so this also measures the disk.
+        """
         start_s, verifier = get_time_s(), self.host.create_verifier(self.layer_files[layer].digest)
         buffer = np.empty(IO_CHUNK_BYTES, np.uint8).data
         with self.directory.open_file(name, "rb") as file:

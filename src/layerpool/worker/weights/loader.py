@@ -82,7 +82,7 @@ class WeightLoader:
         return self._files.error
 
     def get_transfers(self) -> list[Transfer]:
-        """Prefetches are omitted, since nothing waits for them."""
+        """Return the running downloads. Prefetches are omitted, since nothing waits for them."""
         return [
             Transfer(layer, "weights", next(reversed(d.sources)), d.completed_bytes, d.size_bytes)
             for layer, d in (self._disk.downloads | self.downloads).items()
@@ -134,7 +134,10 @@ class WeightLoader:
         return Priority(TrafficClass.REPAIR, rank)
 
     def _sort_unloaded_layers(self) -> list[int]:
-        """Within a traffic class, started downloads finish first, whatever the order is by now."""
+        """Return the holdings that are not in memory, in the order of loading.
+
+        Within a traffic class, started downloads finish first, whatever the order is by now.
+        """
 
         def get_sort_key(layer: int) -> tuple[TrafficClass, int, float]:
             (traffic_class, rank), download = self._get_priority(layer), self.downloads.get(layer)
@@ -183,7 +186,10 @@ class WeightLoader:
                 await wait_for_event(self._read_event, align_delay_s(POLL_INTERVAL_S))
 
     async def _read_layer(self, layer: int) -> None:
-        """One thread reads while another hashes."""
+        """Read a layer from the disk into memory, and verify it.
+
+        One thread reads while another hashes.
+        """
         download, sink = self._start_download(layer)
         await self._wait_for_release()
         start_s = get_time_s()

@@ -43,7 +43,10 @@ class WeightScrubber:
         return sum(get_time_s() - time_s < FAULT_RETENTION_S for time_s in self._fault_times_s)
 
     def record_fault(self, layer: int) -> None:
-        """One fault can change several layers, so all are verified at once and count as one."""
+        """Record a memory fault in `layer`.
+
+        One fault can change several layers, so all are verified at once and count as one.
+        """
         logger.error("the weights of layer %d changed in memory; discarding the layer", layer)
         if layer not in self._suspect_layers:
             self._fault_times_s.append(get_time_s())
@@ -52,7 +55,10 @@ class WeightScrubber:
         self._suspect_layers.discard(layer)
 
     def request_verification(self, layer: int) -> None:
-        """A peer has rejected `layer`. The cause may also be that peer, or its other sources."""
+        """Request a verification of `layer`, which a peer has rejected.
+
+        The cause may also be that peer, or its other sources.
+        """
         self._requested_layers.add(layer)
         self._request_event.set()
 

@@ -119,7 +119,10 @@ class WeightServer:
             return None
 
     async def _read_chunk(self, request: WeightRequest) -> Buffer | None:
-        """No chunk is verified; the recipient checks the whole layer."""
+        """Return the requested range of a layer, or None if this node lacks the layer.
+
+        No chunk is verified; the recipient checks the whole layer.
+        """
         model, files = self._origin_model, self.files
         layer, offset, size_bytes = request.layer, request.offset, request.size_bytes
         layer_files = model.manifest.layers if model else files.layer_files if files else ()

@@ -49,7 +49,10 @@ class EtcdDirectory:
         return self._previous_path if self._previous_path.exists() else self._path
 
     def inspect_data(self, default_cluster: ClusterIdentity | None = None) -> Inspection:
-        """`default_cluster` is for a downloaded log, which has no history file."""
+        """Return the member's log copy and database state, or the damage that was found.
+
+        `default_cluster` is for a downloaded log, which has no history file.
+        """
         history, position = None, None
         try:
             file = read_document(self._path / HISTORY_FILE_NAME, HistoryFile)

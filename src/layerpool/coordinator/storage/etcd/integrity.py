@@ -39,7 +39,9 @@ async def wait_until_damaged(
 
 
 async def _is_damaged(admin: EtcdAdmin, url: str, enrolled_names: set[str]) -> bool:
-    """Every enrolled coordinator must answer: otherwise the replacement could stop the pool.
+    """Return whether the database at `url` is damaged, by comparison with the others.
+
+    Every enrolled coordinator must answer: otherwise the replacement could stop the pool.
 
     Checksums take precedence over a majority, which may have copied one damaged database.
     """

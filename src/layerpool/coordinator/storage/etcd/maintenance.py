@@ -96,7 +96,7 @@ class EtcdMaintenance:
         self._next_erasure_s = start_s + ERASURE_INTERVAL_S
 
     async def _can_defragment(self) -> bool:
-        """Whether the coordinators keep their leases meanwhile."""
+        """Return whether the coordinators keep their leases meanwhile."""
         _, used_bytes = await self._read_sizes()
         if used_bytes <= MAX_BLOCKING_BYTES:
             return True
@@ -119,7 +119,10 @@ class EtcdMaintenance:
         return False
 
     async def _enforce_quota(self) -> None:
-        """Above a quota, etcd grants no lease until its alarm is cleared, also after a restart."""
+        """Free space before the database reaches its quota, and clear its alarms.
+
+        Above a quota, etcd grants no lease until its alarm is cleared, also after a restart.
+        """
         self._quota_bytes = self._quota_bytes or await self._client.get_quota_bytes()
         quota_bytes = self._quota_bytes or MAX_QUOTA_BYTES
         max_bytes = MAX_QUOTA_FRACTION * min(quota_bytes, MAX_QUOTA_BYTES)
@@ -167,7 +170,10 @@ class EtcdMaintenance:
 
     @contextlib.asynccontextmanager
     async def _lock_defragmentation(self) -> AsyncIterator[None]:
-        """A member answers nothing while it defragments, so only one does at a time."""
+        """Hold the pool's defragmentation lock while the block runs.
+
+        A member answers nothing while it defragments, so only one does at a time.
+        """
         while True:
             lease_id = await self._store.grant_lease(DEFRAGMENTATION_TIMEOUT_S)
             try:
@@ -198,7 +204,10 @@ class EtcdMaintenance:
         )
 
     async def _transfer_leadership(self) -> None:
-        """Only the leader renews leases. Do nothing unless this member leads other voters."""
+        """Transfer etcd's leadership to another voter that answers, if this member leads.
+
+        Only the leader renews leases.
+        """
         status = await self._post("maintenance/status", {})
         if (member_id := status["header"]["member_id"]) != status.get("leader"):
             return

@@ -147,7 +147,7 @@ class EtcdMember:
         )
 
     def is_voting(self) -> bool:
-        """Whether this member votes, and so does a majority of the enrolled coordinators."""
+        """Return whether this member votes, and so does a majority of the enrolled coordinators."""
         return self._has_quorum and self._has_majority()
 
     async def wait_until_voting(self) -> None:
@@ -190,7 +190,10 @@ class EtcdMember:
                 await self._admin.close()
 
     async def _remove_member_if_revoked(self) -> None:
-        """Once this member has stopped, the others may lack the quorum to remove it."""
+        """Remove this member from the cluster if its certificate is revoked.
+
+        Once this member has stopped, the others may lack the quorum to remove it.
+        """
         if self._peer_list.is_revoked(self._peer_list.entry.identity):
             with contextlib.suppress(EtcdError):
                 member_id = (await self._admin.get_status(self._local_url))["header"]["member_id"]
@@ -201,7 +204,10 @@ class EtcdMember:
         return [self._local_url, *(get_client_url(peer.address) for peer in peers)]
 
     def _get_client_membership(self) -> Membership | None:
-        """Behind a NAT, this machine may be unable to reach its own advertised address."""
+        """Return the membership, with the local URL for this member.
+
+        Behind a NAT, this machine may be unable to reach its own advertised address.
+        """
         if (membership := self._membership) is None or self._name not in membership.voters:
             return membership
         voter = membership.voters[self._name]
@@ -210,7 +216,10 @@ class EtcdMember:
         return membership._replace(voters=membership.voters | {self._name: voter})
 
     def _get_enrolled_names(self) -> set[str]:
-        """A voter counts even if this coordinator has missed its enrollment."""
+        """Return the names of all enrolled coordinators.
+
+        A voter counts even if this coordinator has missed its enrollment.
+        """
         voters = self._membership.voters if self._membership else {}
         unknown_names = voters.keys() - self._peer_list.file.peers.keys()
         return self._create_report().get_enrolled_names() | unknown_names
@@ -341,7 +350,10 @@ class EtcdMember:
             )
 
     def _exclude_failing_members(self, reports: dict[str, MemberReport]) -> dict[str, MemberReport]:
-        """A coordinator with a failed or hanging disk answers, but cannot take part."""
+        """Return `reports` without the failing members that are declared lost.
+
+        A coordinator with a failed or hanging disk answers, but cannot take part.
+        """
         now_s = time.monotonic()
         self._failure_times_s = {
             name: self._failure_times_s.get(name, now_s)
@@ -427,7 +439,7 @@ class EtcdMember:
     async def _recover_from_peer(
         self, source: MemberReport, reports: dict[str, MemberReport]
     ) -> None:
-        """Like `_recover_cluster`, on a download of the log of `source`."""
+        """Recover the cluster like `_recover_cluster`, from a download of the log of `source`."""
         copy, own_copy = source.copy, self._inspection.copy
         assert copy is not None and own_copy is not None
         name = source.entry.identity.name
@@ -600,7 +612,7 @@ class EtcdMember:
                     return
 
     async def _is_lagging(self, reports: dict[str, MemberReport]) -> bool:
-        """Whether this member, whose reads fail, has a leader and is not needed for the quorum.
+        """Return whether this member, whose reads fail, has a leader and the quorum can spare it.
 
         After a freeze, the leader can keep its send queue full of duplicates of one message, also
         after `reset_stalled_stream_forever` has emptied it.
@@ -612,7 +624,10 @@ class EtcdMember:
         return False
 
     async def _is_recovery_possible(self, reports: dict[str, MemberReport]) -> bool:
-        """A member that is only cut off keeps running, because it can resume as it is."""
+        """Return whether this member, which has no quorum, should stop for a recovery.
+
+        A member that is only cut off keeps running, because it can resume as it is.
+        """
         if histories := [report.history for report in reports.values() if report.has_quorum]:
             return self._history not in histories  # the others have recovered without this member
         if not self._has_all_reports(reports):

@@ -110,7 +110,10 @@ class PeerList:
         write_document(self._path, self.file)
 
     def get_revoked_certificates(self) -> RevokedCertificates:
-        """Without a majority this coordinator cannot read the store, so its own list may lag."""
+        """Return the later of this coordinator's revocation list and the reported one.
+
+        Without a majority this coordinator cannot read the store, so its own list may lag.
+        """
         own, reported = self._policies.get_revoked_certificates(), self._reported_revocations
         if self._policies.current is None:
             own = self.file.revoked_certificates
@@ -154,7 +157,7 @@ class PeerList:
         return {peer.identity.name for peer in absent_peers if not self.is_declared_lost(peer)}
 
     def is_declared_lost(self, peer: PeerEntry) -> bool:
-        """Whether --lost-coordinator lets a recovery proceed without `peer`."""
+        """Return whether --lost-coordinator lets a recovery proceed without `peer`."""
         name, _, certificate_id = peer.identity
         if name in self.file.used_lost_names and certificate_id not in self.file.lost_ids:
             self.warnings.log_warning(
@@ -165,7 +168,7 @@ class PeerList:
         return name in self._option_names
 
     async def expire_lost_option(self) -> None:
-        """From now on, --lost-coordinator applies only to those that are in `file.lost_ids`."""
+        """Restrict --lost-coordinator to the coordinators that are in `file.lost_ids` by now."""
         self.file.used_lost_names = self._option_names
         await self.save_file()
 
@@ -182,7 +185,7 @@ class PeerList:
         return 1 + max(item.get(self._name, 0) for item in counts)
 
     def _is_replaced(self, report: MemberReport) -> bool:
-        """Whether a later disk of that name has been a member, and may have later writes.
+        """Return whether a later disk of that name has been a member, and may have later writes.
 
         False for an old disk at its successor's address, since the successor is then gone.
         `report.has_quorum` proves nothing: it is outdated right after a suspension.
@@ -280,7 +283,10 @@ class PeerList:
         return reports
 
     def _rank_report(self, report: MemberReport) -> tuple[bool, bool]:
-        """Of two coordinators with one name, the one with the greater rank counts."""
+        """Return a rank.
+
+        Of two coordinators with one name, the one with the greater rank counts.
+        """
         return report.has_quorum, self.file.peers.get(report.entry.identity.name) == report.entry
 
     async def check_name(self, *reports: MemberReport) -> bool:

@@ -247,7 +247,10 @@ class EtcdProcess:
         self._output_task = asyncio.create_task(self._read_output(self._process.stderr))
 
     async def stop_process(self, is_graceful: bool = False) -> None:
-        """A graceful stop lets a leader hand over without an election."""
+        """Stop the etcd process, and wait for the end of its output.
+
+        A graceful stop lets a leader hand over without an election.
+        """
         if self._process is None:
             return
         with contextlib.suppress(ProcessLookupError):

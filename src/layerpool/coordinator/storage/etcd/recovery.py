@@ -82,7 +82,7 @@ def is_majority(names: Collection[str], enrolled_names: Collection[str]) -> bool
 
 
 def is_later_revocation_list(later: RevokedCertificates, earlier: RevokedCertificates) -> bool:
-    """Whether `later` has every token and every revocation of `earlier`."""
+    """Return whether `later` has every token and every revocation of `earlier`."""
     return later.token_ids[: len(earlier.token_ids)] == earlier.token_ids and all(
         later.token_counts.get(name, 0) >= count for name, count in earlier.token_counts.items()
     )
@@ -91,7 +91,7 @@ def is_later_revocation_list(later: RevokedCertificates, earlier: RevokedCertifi
 def is_enrolled_again(
     identity: PeerIdentity, own: RevokedCertificates, other: RevokedCertificates
 ) -> bool:
-    """Whether `other` has the revocation in `own`, and a later token that `own` has never seen."""
+    """Return whether `other` has the revocation in `own`, and a later token that `own` lacks."""
     token_id, token_count = get_token_id(identity), own.token_counts[identity.name]
     return (
         token_id not in own.token_ids
@@ -102,7 +102,10 @@ def is_enrolled_again(
 
 
 def is_related(first: MemberReport, second: MemberReport) -> bool:
-    """False if a restore separates the two members: it renews the cluster and its creator."""
+    """Return whether the two members share a history.
+
+    A restore separates them: it renews the cluster and its creator.
+    """
     if not (first.peers and second.peers):  # an empty disk
         return True
     first_ids, second_ids = (
@@ -120,7 +123,7 @@ def is_related(first: MemberReport, second: MemberReport) -> bool:
 
 
 def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
-    """Whether the newest log of `history` has every acknowledged write in the copy of `name`."""
+    """Return whether the newest log of `history` has each acknowledged write of `name`'s copy."""
     if copy.position is None:
         return False
     cluster = copy.history.cluster
@@ -135,7 +138,7 @@ def is_log_contained(name: str, copy: LogCopy, history: History) -> bool:
 
 
 def is_log_superseded(name: str, copy: LogCopy, history: History) -> bool:
-    """Whether `history` contains the copy of member `name`, or a recovery has found it damaged."""
+    """Return whether `history` contains the copy of `name`, or a recovery found it damaged."""
     token = copy.history.cluster.cluster_token
     return is_log_contained(name, copy, history) or any(
         ancestor.damaged_copies.get(name) == token for ancestor in history.ancestors
@@ -143,7 +146,7 @@ def is_log_superseded(name: str, copy: LogCopy, history: History) -> bool:
 
 
 def can_join(own: MemberReport, live: MemberReport) -> bool:
-    """Whether the stopped member `own` may replace its copy by that of the cluster of `live`."""
+    """Return whether the stopped member `own` may replace its copy by that of `live`'s cluster."""
     assert live.history is not None
     copy, identity = own.copy, own.entry.identity
     if copy is None or copy.is_damaged or copy.history.cluster == live.history.cluster:
@@ -180,13 +183,16 @@ def select_source(reports: Mapping[str, MemberReport]) -> str | None:
         return {name for name in names if not is_covered(name, source_name)}
 
     def is_abandoned(name: str, other_name: str) -> bool:
-        """Whether `other_name` has recovered without `name`, and nothing contradicts that."""
+        """Return whether `other_name` recovered without `name`, and nothing contradicts that."""
         is_ancestor = copies[name].history.cluster in copies[other_name].history.list_clusters()
         is_lost = reports[name].entry.identity.certificate_id in reports[other_name].lost_ids
         return is_lost and is_ancestor and not get_opposed_names(other_name)
 
     def is_viable(source_name: str) -> bool:
-        """No majority outvotes a history that the operator has chosen with --lost-coordinator."""
+        """Return whether a majority could accept the history of `source_name`.
+
+        No majority outvotes a history that the operator has chosen with --lost-coordinator.
+        """
         names = reports[source_name].get_enrolled_names()
         has_majority = is_majority(names - get_opposed_names(source_name), names)
         return has_majority or bool(reports[source_name].lost_ids)
@@ -254,7 +260,7 @@ def select_lost_ids(source: MemberReport, reports: Mapping[str, MemberReport]) -
 
 
 def is_recovery_outdated(own: MemberReport, other: MemberReport) -> bool:
-    """Whether `other` has a log that the recovery of the running member `own` has not compared."""
+    """Return whether `other` has a log that the recovery of the running `own` has not compared."""
     assert own.history is not None
     identity = other.entry.identity
     if other.history is None or identity.certificate_id in own.lost_ids:

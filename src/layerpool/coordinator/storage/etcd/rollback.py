@@ -76,7 +76,7 @@ class RollbackDetector:
         return self._add_peers(document.peers)
 
     async def check_sqlite_store(self, data_directory: Path) -> None:
-        """If the pool has moved to etcd since the store was written, rejoin instead of using it."""
+        """Set the SQLite store aside and rejoin, if the pool has since moved to etcd."""
         if (data_directory / ACCESS_FILE_NAME).exists():  # neither a new nor a restored pool
             await self._poll_senders()
         if not self._is_sqlite_store_outdated():
@@ -94,7 +94,10 @@ class RollbackDetector:
         )
 
     async def wait_until_sqlite_store_outdated(self) -> None:
-        """Never return on etcd, where the longer peer list suffices to stop the coordinator."""
+        """Return once a peer shows that the pool has moved from SQLite to etcd.
+
+        Never return on etcd, where the longer peer list suffices to stop the coordinator.
+        """
         if self._state.store_kind != "sqlite":
             await asyncio.Event().wait()
         while not self._is_sqlite_store_outdated():

@@ -89,7 +89,10 @@ class EtcdStarter:
             await self._evict_stalled_learner(url, start_times_s)
 
     async def _evict_stalled_learner(self, url: str, start_times_s: dict[str, float]) -> None:
-        """Each eviction doubles the timeout, so that one of two slow learners finishes."""
+        """Remove any learner that has not caught up within its timeout.
+
+        Each eviction doubles the timeout, so that one of two slow learners finishes.
+        """
         transfer_s = int((await self._admin.get_status(url))["dbSize"]) / MIN_TRANSFER_BYTES_PER_S
         timeout_s = (OTHER_LEARNER_TIMEOUT_S + transfer_s) * 2**self._eviction_count
         for member in await self._admin.list_members(url):
