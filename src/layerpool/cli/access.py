@@ -96,7 +96,9 @@ def find_pool(
     if cluster_path is not None or not urls:
         cluster_path = cluster_path or _find_default_access_file()
         file = _read_access_file(cluster_path)
-        urls = urls or ([file.url] if file.url else [x.url for x in file.coordinators.values()])
+        urls = urls or (
+            [file.url] if file.url else [item.url for item in file.coordinators.values()]
+        )
         key = key or (file.admin_key if is_admin else file.api_key)
     if not urls:
         raise LayerpoolError(f"{cluster_path} holds no URL; pass --url")

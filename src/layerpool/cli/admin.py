@@ -123,7 +123,9 @@ def limit_pool(
     body = msgspec.to_builtins(read_toml(path, PoolLimits)) if path else {} if reset else None
     pool = find_pool(urls, key, cluster)
     limits = pool.send_request("GET" if body is None else "PUT", "/admin/limits", body)
-    windows = [f"[[schedule]]\n{_format_toml_keys(w)}" for w in limits.pop("schedule", ())]
+    windows = [
+        f"[[schedule]]\n{_format_toml_keys(window)}" for window in limits.pop("schedule", ())
+    ]
     paragraphs = filter(None, [_format_toml_keys(limits), *windows])
     typer.echo("\n\n".join(paragraphs) or "# The pool has no limits.")
 

@@ -43,7 +43,9 @@ class ResultFiles:
             raise FileError("write", output_path, error) from error
         error_name = f"{output_path.stem.removesuffix('.output')}.errors.jsonl"
         self.paths = {"output": output_path, "error": output_path.with_name(error_name)}
-        self.partial_paths = {k: x.with_stem(f"{x.stem}.partial") for k, x in self.paths.items()}
+        self.partial_paths = {
+            name: path.with_stem(f"{path.stem}.partial") for name, path in self.paths.items()
+        }
         self.earlier_output_path: Path | None = None  # whose answers the output file keeps
 
     def check_input(self, input_path: Path) -> None:

@@ -62,7 +62,9 @@ def _find_key_id(pool: PoolAccess, name_or_id: str) -> str:
     rows = pool.send_request("GET", "/admin/keys?usage=false")["keys"]
     if any(row["id"] == name_or_id for row in rows):
         return name_or_id
-    key_ids: list[str] = [x["id"] for x in rows if x["name"] == name_or_id and not x["is_revoked"]]
+    key_ids: list[str] = [
+        row["id"] for row in rows if row["name"] == name_or_id and not row["is_revoked"]
+    ]
     if not key_ids:
         raise LayerpoolError(
             f"no API key has the id {name_or_id!r}, and no unrevoked key has that name"

@@ -175,7 +175,9 @@ def print_status(status: PoolStatus) -> None:
             for pipeline in status.pipelines
         ),
     )
-    pipelines: dict[int | None, PipelineStatus] = {x.pipeline_id: x for x in status.pipelines}
+    pipelines: dict[int | None, PipelineStatus] = {
+        pipeline.pipeline_id: pipeline for pipeline in status.pipelines
+    }
     nodes = sorted(
         status.nodes,
         key=lambda node: (

@@ -59,7 +59,10 @@ def _find_cgroup_directories(controller: str, membership: str, mounts_path: Path
             is_hierarchy = fields[-3] == "cgroup2"
         if is_hierarchy and path.is_relative_to(root):  # a container mounts only its own subtree
             relative_path = path.relative_to(root)
-            directories += (Path(mount_point, p) for p in (relative_path, *relative_path.parents))
+            directories += (
+                Path(mount_point, directory)
+                for directory in (relative_path, *relative_path.parents)
+            )
     return list(dict.fromkeys(directories))
 
 

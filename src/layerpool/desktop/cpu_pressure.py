@@ -127,7 +127,11 @@ class CpuMonitor:
 
     def _read_counters(self) -> CpuCounters:
         cores = _get_cores(self._process)
-        times = {i: t for i, t in enumerate(psutil.cpu_times(percpu=True)) if i in cores}
+        times = {
+            core: core_times
+            for core, core_times in enumerate(psutil.cpu_times(percpu=True))
+            if core in cores
+        }
         layerpool_s, run_s, wait_s = {}, {}, {}
         for process in (self._process, *self._layerpool_processes):
             with suppress(psutil.Error):
@@ -138,8 +142,14 @@ class CpuMonitor:
                 run_ns, wait_ns, _ = map(int, (path / "schedstat").read_bytes().split())
                 run_s[path.name], wait_s[path.name] = run_ns / 1e9, wait_ns / 1e9
         return CpuCounters(
-            {i: t.user + t.system + getattr(t, "nice", 0.0) for i, t in times.items()},
-            {i: t.idle + getattr(t, "iowait", 0.0) for i, t in times.items()},
+            {
+                core: core_times.user + core_times.system + getattr(core_times, "nice", 0.0)
+                for core, core_times in times.items()
+            },
+            {
+                core: core_times.idle + getattr(core_times, "iowait", 0.0)
+                for core, core_times in times.items()
+            },
             layerpool_s,
             run_s,
             wait_s,

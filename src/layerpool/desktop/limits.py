@@ -79,7 +79,9 @@ def compute_limits(
     if is_in_use:
         timeouts_s["in_use"] = DEFAULT_PAUSE_TIMEOUT_S
     pause_end_s = None
-    if delays_s := [w.compute_start_delay_s(local_time) for w in due_windows if w.paused]:
+    if delays_s := [
+        window.compute_start_delay_s(local_time) for window in due_windows if window.paused
+    ]:
         timeouts_s["schedule"] = min(delays_s)
         if "owner" not in timeouts_s:
             pause_end_s = compute_pause_end_s(schedule, local_time, drain_lead_s)

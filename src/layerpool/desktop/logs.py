@@ -35,7 +35,7 @@ class LogLevel(StrEnum):
 
 def _get_fields(record: logging.LogRecord) -> dict[str, object]:
     """Return the values that a caller has passed as `extra={"fields": ...}`, unless None."""
-    return {key: x for key, x in getattr(record, "fields", {}).items() if x is not None}
+    return {key: value for key, value in getattr(record, "fields", {}).items() if value is not None}
 
 
 class TextFormatter(logging.Formatter):

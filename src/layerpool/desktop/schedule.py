@@ -97,7 +97,9 @@ def compute_pause_end_s(
     A window that starts within `lead_s` of another one's end continues its pause.
     """
     windows = (window for window in schedule if window.paused)
-    intervals_s = (i for window in windows for i in window.list_intervals_s(local_time, 9))
+    intervals_s = (
+        interval for window in windows for interval in window.list_intervals_s(local_time, 9)
+    )
     now_s = pause_end_s = local_time.timestamp()
     for start_s, end_s in sorted(intervals_s):
         if start_s - lead_s <= pause_end_s:

@@ -113,7 +113,10 @@ def format_systemd_unit(service: Service) -> str:
         "[Service]",
         "Type=exec",
         "ExecStart=" + _format_systemd_command(service.command),
-        *("Environment=" + _quote_systemd_value("=".join(i)) for i in service.environment.items()),
+        *(
+            "Environment=" + _quote_systemd_value("=".join(item))
+            for item in service.environment.items()
+        ),
         *([] if service.is_user_service else [f"User={service.account}"]),
         "Restart=always",
         "RestartSec=2",

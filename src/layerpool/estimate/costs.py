@@ -56,10 +56,12 @@ def linearize_costs(node_costs: list[ModelCosts], shape: MicrobatchShape) -> Poo
     durations_s = np.array([predict_layer_s(costs, shape) for costs in node_costs])
     fastest_s = float(durations_s.min())
     node_factors = durations_s / fastest_s
-    intercepts_s = [_find_intercept_s(c.layer_curve, shape.token_count) for c in node_costs]
+    intercepts_s = [_find_intercept_s(costs.layer_curve, shape.token_count) for costs in node_costs]
     batch_s = min(float(np.median(intercepts_s / node_factors)), MAX_FIXED_RATIO * fastest_s)
     cost = LayerCost(batch_s, (fastest_s - batch_s) / shape.token_count, 0.0)
-    sampling_s = [interpolate_curve(c.sampling_curve, shape.decode_count) for c in node_costs]
+    sampling_s = [
+        interpolate_curve(costs.sampling_curve, shape.decode_count) for costs in node_costs
+    ]
     sampling_factor = float(np.median(sampling_s / durations_s)) if shape.decode_count else 0.0
     return PoolCosts(cost, node_factors, sampling_factor)
 

@@ -57,7 +57,9 @@ def estimate_pool(
         memory_bytes=sum(memory_bytes),
         missing_memory_bytes=count_missing_bytes(manifest, memory_bytes, token_count),
         omitted_workers=capacity.omitted_workers,
-        unmeasured_workers={w.name: w.error for w in capacity.workers if not w.costs},
+        unmeasured_workers={
+            worker.name: worker.error for worker in capacity.workers if not worker.costs
+        },
     )
     if estimate.missing_memory_bytes:
         return estimate

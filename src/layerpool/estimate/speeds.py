@@ -43,7 +43,9 @@ def estimate_speeds(pipeline: PlannedPipeline, load: RequestLoad) -> Speeds:
     The pipeline must hold the model and the cache of one request.
     """
     manifest = pipeline.manifest
-    max_token_count = count_max_tokens(manifest, [w.memory_bytes for w in pipeline.workers])
+    max_token_count = count_max_tokens(
+        manifest, [worker.memory_bytes for worker in pipeline.workers]
+    )
     running_count = max(min(load.stream_count, int(max_token_count / load.context_tokens)), 1)
     token_count = max(math.ceil(running_count * load.context_tokens), manifest.max_context_tokens)
     running_load = msgspec.structs.replace(load, stream_count=running_count)
@@ -121,7 +123,9 @@ def _predict_loaded_times_s(
 ) -> tuple[float, float]:
     """Return the token gap and the first-token time."""
     model, routes = plan
-    cycles_s = [model.predict_routes(x).cycle_s for x in (routes, Routes(routes.decode))]
+    cycles_s = [
+        model.predict_routes(candidate).cycle_s for candidate in (routes, Routes(routes.decode))
+    ]
     if cycles_s[1] < (1 + MIN_PROMPT_ROUTE_GAIN) * cycles_s[0]:
         routes = Routes(routes.decode)
     timings = model.get_timings(routes, np.ones(len(model.nodes)))

@@ -156,7 +156,8 @@ def _copy_readable_rows(source: sqlite3.Connection, destination: sqlite3.Connect
     """
     scans = [("runs", "ORDER BY run_id"), ("events", "ORDER BY rowid")]
     scans += [
-        ("samples", f"WHERE resolution_s = {x} ORDER BY start_s") for x in tables.RETENTIONS_S
+        ("samples", f"WHERE resolution_s = {resolution_s} ORDER BY start_s")
+        for resolution_s in tables.RETENTIONS_S
     ]
     for table, clauses in scans:
         column_count = len(destination.execute(f"SELECT * FROM {table} LIMIT 0").description)
@@ -169,4 +170,6 @@ def _copy_readable_rows(source: sqlite3.Connection, destination: sqlite3.Connect
                         msgspec.convert(row[0], int)
                         _ROW_DECODERS[table](row)
                         rows.append(row)
-            tables.replace_rows(destination, table, [x for x in rows if len(x) == column_count])
+            tables.replace_rows(
+                destination, table, [row for row in rows if len(row) == column_count]
+            )

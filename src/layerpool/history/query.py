@@ -87,7 +87,9 @@ def read_range(
         failures[run_id].append(period)
     events, counts = [], Counter[PeriodKind]()
     outages = derive_outages(runs, failures, last_s)
-    for period in sorted(outages, key=lambda x: x.start_unix_time_s - x.end_unix_time_s):
+    for period in sorted(
+        outages, key=lambda outage: outage.start_unix_time_s - outage.end_unix_time_s
+    ):
         if period.end_unix_time_s > max(start_s, first_s) and period.start_unix_time_s < end_s:
             counts[period.kind] += 1
             events += [period] * (counts[period.kind] <= MAX_LISTED_EVENT_COUNT)
@@ -112,7 +114,10 @@ def read_range(
 
 
 def _select_step_s(duration_s: int, age_s: float) -> int:
-    finest_s = min((x for x in RETENTIONS_S if RETENTIONS_S[x] >= age_s), default=10)
+    finest_s = min(
+        (resolution_s for resolution_s in RETENTIONS_S if RETENTIONS_S[resolution_s] >= age_s),
+        default=10,
+    )
     min_step_s = max(duration_s / MAX_POINT_COUNT, finest_s)
     return next(step_s for step_s in STEPS_S if step_s >= min_step_s)
 
@@ -144,7 +149,9 @@ def _read_points(
     connection: sqlite3.Connection, start_s: int, end_s: int, step_s: int
 ) -> list[Point]:
     parameters = {
-        "resolution_s": max(x for x in RETENTIONS_S if step_s % x == 0),
+        "resolution_s": max(
+            resolution_s for resolution_s in RETENTIONS_S if step_s % resolution_s == 0
+        ),
         "step_s": step_s,
         "start_s": start_s,
         "end_s": math.ceil(end_s / step_s) * step_s,
@@ -196,4 +203,6 @@ def _read_events(
         [kind, start_s, end_s, limit],
     )
     names = Period.__struct_fields__
-    return [(x[0], msgspec.convert(dict(zip(names, x[1:], strict=True)), Period)) for x in rows]
+    return [
+        (row[0], msgspec.convert(dict(zip(names, row[1:], strict=True)), Period)) for row in rows
+    ]

@@ -74,7 +74,9 @@ class HistoryRecorder:
         run = self._run = replace(self._run, sequence=self._run.sequence + 1, end_s=end_s)
         samples = self._update_samples(run, replace(observation.measures, duration_s=elapsed_s))
         events = self._update_conditions(run, start_s, observation.conditions)
-        events += [self._create_event(run, x, start_s, start_s) for x in observation.occurrences]
+        events += [
+            self._create_event(run, fact, start_s, start_s) for fact in observation.occurrences
+        ]
         return RunChanges(run, run.sequence - 1, samples, events)
 
     def _update_samples(self, run: Run, measures: Measures) -> list[Sample]:
@@ -96,7 +98,10 @@ class HistoryRecorder:
             elif fact.value > event.value:
                 changed.append(event := replace(event, sequence=run.sequence, value=fact.value))
             self._open_events[fact.kind, fact.subject] = event
-        ended = [replace(x, sequence=run.sequence, end_s=time_s) for x in previous_events.values()]
+        ended = [
+            replace(event, sequence=run.sequence, end_s=time_s)
+            for event in previous_events.values()
+        ]
         return changed + ended
 
     def _create_event(self, run: Run, fact: Fact, start_s: float, end_s: float) -> Event:

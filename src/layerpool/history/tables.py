@@ -26,7 +26,8 @@ MAX_EVENT_COUNT = 30_000  # of each kind
 MAX_REPLY_SAMPLE_COUNT = 500
 
 _MEASURE_TYPES = {
-    x.name: "REAL" if x.type is float else "INT" for x in msgspec.structs.fields(Measures)
+    field.name: "REAL" if field.type is float else "INT"
+    for field in msgspec.structs.fields(Measures)
 }
 SCHEMA = f"""
 CREATE TABLE IF NOT EXISTS runs (
@@ -77,15 +78,15 @@ def apply_changes(connection: sqlite3.Connection, changes: Sequence[RunChanges])
         known_sequence = msgspec.convert(row[0], int) if row else 0
         if not change.after_sequence <= known_sequence < change.run.sequence:
             continue
-        samples = [x for x in change.samples if x.sequence > known_sequence]
-        events = [x for x in change.events if x.sequence > known_sequence]
+        samples = [sample for sample in change.samples if sample.sequence > known_sequence]
+        events = [event for event in change.events if event.sequence > known_sequence]
         replace_rows(connection, "runs", [astuple(change.run)])
         replace_rows(
             connection,
             "samples",
-            [(run_id, *astuple(x)[:3], *astuple(x.measures)) for x in samples],
+            [(run_id, *astuple(sample)[:3], *astuple(sample.measures)) for sample in samples],
         )
-        replace_rows(connection, "events", [(run_id, *astuple(x)) for x in events])
+        replace_rows(connection, "events", [(run_id, *astuple(event)) for event in events])
 
 
 def replace_rows(connection: sqlite3.Connection, table: str, rows: Sequence[Sequence[Any]]) -> None:

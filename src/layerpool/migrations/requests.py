@@ -62,7 +62,9 @@ async def convert_requests(context: StepContext) -> None:
         if await context.store.get_prefix(prefix, 1):
             logger.info("converting the stored requests %s*", id_prefix)
         while entries := await context.store.get_prefix(prefix, CONCURRENT_REQUEST_COUNT):
-            await run_concurrently(*(_move_request(context, shared, *x) for x in entries.items()))
+            await run_concurrently(
+                *(_move_request(context, shared, *item) for item in entries.items())
+            )
 
 
 async def delete_obsolete_keys(context: StepContext) -> None:
@@ -95,7 +97,7 @@ async def _move_request(
     prefixes = (*_OUTPUT_PREFIXES, formats.REQUEST_USAGE_PREFIX)
     old_keys = [prefix + request_id for prefix in prefixes]
     entries = await asyncio.gather(*map(context.store.get, old_keys))
-    values = {prefix: x.value for prefix, x in zip(prefixes, entries, strict=True) if x}
+    values = {prefix: entry.value for prefix, entry in zip(prefixes, entries, strict=True) if entry}
     try:
         puts = _convert_request(record_entry.value, values, shared)
     except (msgspec.DecodeError, UnicodeDecodeError, KeyError) as error:  # it had no checksum

@@ -63,7 +63,9 @@ def create_answer_syntax(tokenizer: Tokenizer, rules: AnswerRules) -> AnswerSynt
         fields["tool_names"] = list(tools.schemas)
         fields["initial_head"] = builder.format_lexemes([SPACE]) + builder.format_heads(forms)
         if rules.allows_text:
-            fields["head_after_text"] = builder.format_heads(f for f in forms if f.is_reserved)
+            fields["head_after_text"] = builder.format_heads(
+                form for form in forms if form.is_reserved
+            )
             fields["text_stop_strings"] = tokenizer.stop_strings
         fields["head_after_call"] = builder.format_alternatives(
             split_call(separator, call)[0] for form, call in calls for separator in form.separators

@@ -118,7 +118,9 @@ def check_output_directory(
         raise ModelError(f"{directory} holds a checkpoint; choose another directory")
     # Without a marker, layer files prove an import: they follow its tokenizer files.
     patterns = [f"{LAYERS_DIRECTORY_NAME}/{name}" for name in (PARTIAL_LAYER_GLOB, _LAYER_GLOB)]
-    if is_managed or any(any(directory.glob(x)) for x in (PARTIAL_MANIFEST_FILE_NAME, *patterns)):
+    if is_managed or any(
+        any(directory.glob(pattern)) for pattern in (PARTIAL_MANIFEST_FILE_NAME, *patterns)
+    ):
         return
     paths = [directory / name for name in (*_TOKENIZER_FILE_NAMES, *ORIGINAL_FILE_NAMES.values())]
     paths = list(filter(os.path.lexists, paths))

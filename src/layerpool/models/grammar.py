@@ -119,7 +119,11 @@ class GrammarMatcher:
         self, token_ids: Sequence[int], matcher: llguidance.LLMatcher
     ) -> list[int]:
         """Return those of `token_ids` whose text completes the output."""
-        return [i for i in token_ids if matcher.validate_tokens([i, self._vocabulary_size]) == 2]
+        return [
+            token_id
+            for token_id in token_ids
+            if matcher.validate_tokens([token_id, self._vocabulary_size]) == 2
+        ]
 
     def _find_violation(self, captures: list[tuple[str, bytes]]) -> str | None:
         for name, text in captures:
@@ -142,7 +146,11 @@ class GrammarCompiler:
         """`tokens` has the text of each id. A special token matches only `<[id]>` in a grammar."""
         self._vocabulary_size = len(tokens)
         # The end token is one past the vocabulary, as each request has its own final tokens.
-        excluded_ids = {i for i, text in enumerate(tokens) if i in special_token_ids or not text}
+        excluded_ids = {
+            token_id
+            for token_id, text in enumerate(tokens)
+            if token_id in special_token_ids or not text
+        }
         vocabulary = SimpleNamespace(
             tokens=[text or b"<unused>" for text in [*tokens, b""]],
             special_token_ids=[*sorted(excluded_ids), len(tokens)],

@@ -60,7 +60,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
         return self.revocation_epoch == self.epoch
 
     def get_stage(self, layer: int) -> Stage | None:
-        return next((s for s in self.stages if s.start_layer <= layer < s.end_layer), None)
+        return next(
+            (stage for stage in self.stages if stage.start_layer <= layer < stage.end_layer), None
+        )
 
 
 class PipelineMembers(msgspec.Struct, frozen=True):

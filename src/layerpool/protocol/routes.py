@@ -42,4 +42,4 @@ def is_microbatch_void(plan: Plan, microbatch_id: int, route: Route) -> bool:
 
 def get_route_stage(plan: Plan, route: Route, layer: int) -> Stage | None:
     stages = get_route_stages(plan, route)
-    return next((s for s in stages if s.start_layer <= layer < s.end_layer), None)
+    return next((stage for stage in stages if stage.start_layer <= layer < stage.end_layer), None)

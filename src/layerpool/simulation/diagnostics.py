@@ -41,7 +41,7 @@ class DiagnosticLog:
             for route_index, stages in ((1, pipeline.prompt_stages), (0, pipeline.stages))
             for stage in reversed(stages)
         }
-        for node in sorted(status.nodes, key=lambda n: start_layers.get(n.name, (np.inf,))):
+        for node in sorted(status.nodes, key=lambda node: start_layers.get(node.name, (np.inf,))):
             if node.name in self._pool.workers:
                 self._record_node(node, elapsed_s)
 
@@ -78,9 +78,9 @@ class DiagnosticLog:
         groups = {
             "owned": status.owned_layers,
             "warm": status.standby_layers,
-            "pending": [h.layer for h in holdings if h.layer not in ready_layers],
-            "cache_only": [h.layer for h in holdings if not h.has_weights],
-            "weights_only": [h.layer for h in holdings if not h.has_cache],
+            "pending": [holding.layer for holding in holdings if holding.layer not in ready_layers],
+            "cache_only": [holding.layer for holding in holdings if not holding.has_weights],
+            "weights_only": [holding.layer for holding in holdings if not holding.has_cache],
         }
         parts = [
             f"node {name} {status.state}{' degraded' * status.is_degraded}",
@@ -89,9 +89,10 @@ class DiagnosticLog:
             f"memory {status.memory_used_bytes / max(status.memory_limit_bytes, 1):4.0%}",
             *(f"{key} {_format_layers(layers)}" for key, layers in groups.items() if layers),
             *(
-                f"[{t.kind} {t.layer} from {t.source} {t.completed_bytes / t.total_bytes:.0%}]"
-                for t in status.transfers
-                if t.total_bytes
+                f"[{transfer.kind} {transfer.layer} from {transfer.source} "
+                f"{transfer.completed_bytes / transfer.total_bytes:.0%}]"
+                for transfer in status.transfers
+                if transfer.total_bytes
             ),
         ]
         self.record_line(" ".join(parts))
@@ -105,4 +106,7 @@ def _format_layers(layers: Iterable[int]) -> str:
     """Return inclusive ranges, such as `3-5,9`."""
     runs = groupby(enumerate(sorted(layers)), lambda item: item[1] - item[0])
     ranges = ([layer for _, layer in run] for _, run in runs)
-    return ",".join(f"{r[0]}-{r[-1]}" if len(r) > 1 else str(r[0]) for r in ranges)
+    return ",".join(
+        f"{layer_range[0]}-{layer_range[-1]}" if len(layer_range) > 1 else str(layer_range[0])
+        for layer_range in ranges
+    )

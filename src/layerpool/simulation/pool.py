@@ -172,9 +172,13 @@ class SimulatedPool(Pool):
         Each coordinator runs a member of the store, and needs a majority of the members.
         """
         names = [
-            m.name for m in self.coordinators if m.process.is_alive and not m.process.is_frozen
+            machine.name
+            for machine in self.coordinators
+            if machine.process.is_alive and not machine.process.is_frozen
         ]
-        blocked = self._requested_pairs | {(b, a) for a, b in self._requested_pairs}
+        blocked = self._requested_pairs | {
+            (destination, source) for source, destination in self._requested_pairs
+        }
         majority = [
             name
             for name in names
@@ -209,7 +213,9 @@ class _SimulatedAdminClient(AdminClient):
         return self._call_coordinator(Coordinator.get_status)
 
     def is_ready(self) -> bool:
-        return all(m.service and m.service.is_ready() for m in self._pool.coordinators)
+        return all(
+            machine.service and machine.service.is_ready() for machine in self._pool.coordinators
+        )
 
     def set_drained(self, node: str, is_drained: bool) -> None:
         self._call_coordinator(lambda service: service.set_drained(node, is_drained))

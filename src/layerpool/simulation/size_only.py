@@ -104,7 +104,9 @@ class SizeOnlyModel:
             name="size-only",
             backend="size-only",
             digest="size-only",
-            layers=tuple(LayerFile(layer_bytes, f"{i:064x}") for i in range(table.layer_count)),
+            layers=tuple(
+                LayerFile(layer_bytes, f"{index:064x}") for index in range(table.layer_count)
+            ),
             activation_bytes=max(table.activation_bytes // scale, 1),
             cache_bytes_per_token=max(table.cache_bytes_per_token // scale, 1),
             max_context_tokens=table.max_context_tokens,

@@ -36,7 +36,9 @@ class StoreServer:
         self._lease_ids = itertools.count(1)
 
     def create_backup(self) -> Backup:
-        entries = {k: v for k, v in self._entries.items() if k not in self._key_leases}
+        entries = {
+            key: entry for key, entry in self._entries.items() if key not in self._key_leases
+        }
         return entries, self._revision
 
     def restore_backup(self, backup: Backup) -> None:

@@ -234,7 +234,9 @@ class EtcdStore:
                     if not future.done():
                         future.set_exception(error)
                 continue
-            estimates = {_get_parent_key(k): self._estimate_size(k) // 4 for k in batch.values()}
+            estimates = {
+                _get_parent_key(key): self._estimate_size(key) // 4 for key in batch.values()
+            }
             for key, entry in entries.items():
                 parent_key = _get_parent_key(key)
                 estimates[parent_key] = max(estimates[parent_key], len(entry.value))
@@ -276,11 +278,11 @@ class EtcdStore:
     async def _read_keys(self, keys: list[str], revision: int = 0) -> dict[str, Entry]:
         """Read `keys` in one transaction. A `revision` of 0 is the current one."""
         ranges = [
-            {"request_range": {"key": self._encode_key(k), "revision": revision}} for k in keys
+            {"request_range": {"key": self._encode_key(key), "revision": revision}} for key in keys
         ]
         results = (await self._call_read("kv/txn", {"success": ranges}))["responses"]
         return self._decode_entries(
-            [i for r in results for i in r["response_range"].get("kvs", [])]
+            [item for result in results for item in result["response_range"].get("kvs", [])]
         )
 
     async def _read_value_pages(self, keys: list[str], revision: int) -> AsyncIterator[Page]:

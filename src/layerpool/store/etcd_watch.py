@@ -114,7 +114,9 @@ class EtcdWatcher:
 
 
 def _compute_fingerprint(entries: Mapping[str, Entry]) -> _Fingerprint:
-    return _Fingerprint(len(entries), max((e.revision for e in entries.values()), default=0))
+    return _Fingerprint(
+        len(entries), max((entry.revision for entry in entries.values()), default=0)
+    )
 
 
 def _decode_fingerprint(result: Json) -> _Fingerprint:

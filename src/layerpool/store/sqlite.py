@@ -138,7 +138,10 @@ class SqliteStore:
             lambda: self._connection.execute(query).fetchall(), "failed"
         )
         for (key,) in rows:
-            yield {k: e.value for k, e in (await self._read_range(key, key + b"\0", 1)).items()}
+            yield {
+                entry_key: entry.value
+                for entry_key, entry in (await self._read_range(key, key + b"\0", 1)).items()
+            }
 
     async def write_snapshot(self, path: Path) -> None:
         """Copy the store to a new file, in steps between which other operations proceed."""

@@ -95,7 +95,7 @@ class FairExecutor:
                 future.set_exception(error)
         for future in calls if self._is_closed else ():
             future.cancel()
-        if remaining_calls := {k: function for k, function in calls.items() if not k.done()}:
+        if remaining_calls := {key: function for key, function in calls.items() if not key.done()}:
             flow.waiting_calls = remaining_calls | flow.waiting_calls
         self._start_jobs(flow_id)
 

@@ -139,7 +139,10 @@ class WorkerNode:
 
     def get_progress(self, lane: Lane) -> RouteProgress:
         microbatches = self.list_microbatches()
-        oldest_id = min((m.microbatch_id for m in microbatches if m.lane is lane), default=None)
+        oldest_id = min(
+            (microbatch.microbatch_id for microbatch in microbatches if microbatch.lane is lane),
+            default=None,
+        )
         forwarded_ids = dict(self._forwarded_ids[lane])
         return RouteProgress(oldest_id, forwarded_ids, oldest_id in self._blocked_ids)
 
@@ -152,8 +155,10 @@ class WorkerNode:
         """Return the layers of the stages at which a microbatch is blocked."""
         microbatches = (self._queue[key][0] for key in self._blocked_ids & self._queue.keys())
         stages = (
-            epochs.find_stage(self.plans, m.microbatch_id, m.next_layer, m.route)
-            for m in microbatches
+            epochs.find_stage(
+                self.plans, microbatch.microbatch_id, microbatch.next_layer, microbatch.route
+            )
+            for microbatch in microbatches
         )
         return {layer for stage in stages if stage for layer in stage.layers}
 
@@ -294,8 +299,12 @@ class WorkerNode:
         busy_ids = self._get_written_ids()
         self.cache.release_sequences(sorted(finished_ids - busy_ids))
         max_lengths = message.max_lengths
-        self.cache.set_max_lengths({k: n for k, n in max_lengths.items() if k not in busy_ids})
-        self.sequence_log.prune_entries(lambda k: self.is_sequence_live(k) and k not in max_lengths)
+        self.cache.set_max_lengths(
+            {key: length for key, length in max_lengths.items() if key not in busy_ids}
+        )
+        self.sequence_log.prune_entries(
+            lambda key: self.is_sequence_live(key) and key not in max_lengths
+        )
         running_ids = (job.microbatch.microbatch_id for job in self.jobs)
         self.caches.release_prompts(message, {*self._queue, *running_ids})
         self._port.pull_prompt_entries()
@@ -542,7 +551,9 @@ class WorkerNode:
         if any(prefixes):
             if not cache.has_prefixes(prefixes, layer_range):
                 return None
-            prefix_lengths = np.array([sum(length for _, length in p) for p in prefixes], np.int64)
+            prefix_lengths = np.array(
+                [sum(length for _, length in prefix) for prefix in prefixes], np.int64
+            )
             lengths += prefix_lengths
         for running in self.jobs:
             if running.layers == layers and not running.is_preemptible:  # it ends before this one

@@ -209,7 +209,10 @@ class WorkerRuntime:
                 }
             ),
             received_microbatch_counts=_sum_routes(
-                {(r.peer_name, r.route): r.received_count for r in self._receivers}
+                {
+                    (receiver.peer_name, receiver.route): receiver.received_count
+                    for receiver in self._receivers
+                }
             ),
             memory_fault_count=self.loader.scrubber.count_faults(),
             needs_fence=node.needs_fence,
@@ -367,11 +370,17 @@ class WorkerRuntime:
         """
         if (assignment := self.node.assignment) is None:
             return []
-        peers = {name: a for name, a in assignment.addresses.items() if name != self.node.name}
+        peers = {
+            name: address
+            for name, address in assignment.addresses.items()
+            if name != self.node.name
+        }
         slow_nodes = assignment.degraded_nodes | assignment.slow_port_nodes
         names = [name for name in peers if name not in slow_nodes] or list(peers)
         switch = assignment.switches.get(self.node.name)
-        if switch and (near_names := [k for k in names if assignment.switches.get(k) == switch]):
+        if switch and (
+            near_names := [name for name in names if assignment.switches.get(name) == switch]
+        ):
             names = near_names + [name for name in names if name not in near_names][:FAR_PEER_COUNT]
         return [peers[name] for name in names]
 

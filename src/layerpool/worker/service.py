@@ -209,7 +209,9 @@ class Worker:
             names = {connection.peer.name for connection in self._connections.values()}
             entries = self._pool_limits | {coordinator: limits}
             self._pool_limits = {name: entries[name] for name in entries if name in names}
-            self.on_pool_limits(max(self._pool_limits.values(), key=lambda e: e.revision).content)
+            self.on_pool_limits(
+                max(self._pool_limits.values(), key=lambda entry: entry.revision).content
+            )
 
     def _save_addresses(self, addresses: list[Address]) -> None:
         """Add the coordinators' `addresses`, and save them for the next start.

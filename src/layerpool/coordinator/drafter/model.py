@@ -89,7 +89,7 @@ class DraftModel:
             token_counts,
             self._block_tables[[task.slot.index for task in tasks]],
         )
-        token_ids = np.array([i for task in tasks for i in task.input_ids], np.int64)
+        token_ids = np.array([token_id for task in tasks for token_id in task.input_ids], np.int64)
         # The pool's model may have more added tokens than this one.
         activations = self._layers[0].embed(token_ids % self._vocabulary_size)
         for layer, cache in zip(self._layers, self._caches, strict=True):

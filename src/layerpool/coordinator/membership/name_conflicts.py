@@ -43,4 +43,6 @@ class NameClaims:
 
     def _select_current_claims(self) -> dict[int, Claim]:
         oldest_s = get_time_s() - EXPIRY_S
-        return {key: c for key, c in self._claims.items() if c.last_refusal_s > oldest_s}
+        return {
+            key: claim for key, claim in self._claims.items() if claim.last_refusal_s > oldest_s
+        }

@@ -113,7 +113,11 @@ class NodeDirectory:
             if name not in self._stored or _is_newer(record, self._stored[name])
         }
         if not newer or await self._write_records(self._stored | newer):
-            self._unsaved = {n: r for n, r in self._unsaved.items() if r is not changes.get(n)}
+            self._unsaved = {
+                name: record
+                for name, record in self._unsaved.items()
+                if record is not changes.get(name)
+            }
 
     async def remove_record(self, name: str) -> None:
         """Forget the node, and its drain."""
@@ -151,7 +155,9 @@ async def load_workers(store: Store, name_prefix: str = "") -> dict[str, PeerIde
     A worker that enrolled after a restored backup has no certificate id, once it has connected.
     """
     names = await NodeDirectory(store).load_names()
-    workers = {n: PeerIdentity(n, "worker", "") for n in names if n.startswith(name_prefix)}
+    workers = {
+        name: PeerIdentity(name, "worker", "") for name in names if name.startswith(name_prefix)
+    }
     for value, _ in (await store.get_prefix(ENROLLED_WORKER_PREFIX + name_prefix)).values():
         identity = msgspec.json.decode(value, type=PeerIdentity)
         workers[identity.name] = identity

@@ -152,7 +152,9 @@ class SwitchSurveyor:
         }
         min_rate = MIN_PORT_RATIO * sorted(rates.values() or [0.0])[len(rates) * 3 // 4]
         names = sorted(name for name, rate in rates.items() if rate >= min_rate)
-        return _Participants(names, sorted([rates[n] for n in names] or [0.0])[len(names) // 2])
+        return _Participants(
+            names, sorted([rates[name] for name in names] or [0.0])[len(names) // 2]
+        )
 
     async def _run_survey(
         self, participants: _Participants, has_groups: bool
@@ -177,7 +179,9 @@ class SwitchSurveyor:
     async def _run_round(self, transfers: list[Transfer], port_rate: float) -> Ratios:
         self._test_id, self._results = next(self._test_ids), {}
         sessions = self._workers.sessions
-        transfers = [transfer for transfer in transfers if all(n in sessions for n in transfer)]
+        transfers = [
+            transfer for transfer in transfers if all(name in sessions for name in transfer)
+        ]
         for source, destination in transfers:
             address = sessions[source].registration.address
             sessions[destination].connection.send(

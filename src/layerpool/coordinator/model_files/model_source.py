@@ -179,7 +179,9 @@ def _update_imports(
             break
     else:
         later_directories = (Path(f"{first_directory}-v{number}") for number in count(2))
-        directory = next(d for d in chain([first_directory], later_directories) if d not in imports)
+        directory = next(
+            path for path in chain([first_directory], later_directories) if path not in imports
+        )
         _import_checkpoint(str(source), directory, allows_original)
     if imports and directory != imports[0]:
         logger.warning(

@@ -124,7 +124,7 @@ def list_warnings(
     weights = _diagnose_weight_sources(nodes, has_weight_source)
     memory = _diagnose_memory_faults(nodes)
     warnings = (*faults, errors, memory, *diagnose_clones(nodes), links, weights)
-    return [d for d in warnings if d and d.cause != "workers_drained"]
+    return [warning for warning in warnings if warning and warning.cause != "workers_drained"]
 
 
 def _diagnose_weight_sources(nodes: list[NodeStatus], has_weight_source: bool) -> Diagnosis | None:
@@ -173,7 +173,11 @@ def _add_scheduled_end(
     manifest: ModelManifest, workers: list[NodeStatus], outage: Diagnosis
 ) -> Diagnosis:
     """Add the first time at which the workers whose scheduled pause has ended hold the model."""
-    staying = [x for x in workers if x.state in USABLE_STATES and not x.pause_end_unix_time_s]
+    staying = [
+        worker
+        for worker in workers
+        if worker.state in USABLE_STATES and not worker.pause_end_unix_time_s
+    ]
     returning = [
         (node.pause_end_unix_time_s, node)
         for node in workers
@@ -182,7 +186,9 @@ def _add_scheduled_end(
     ]
 
     def can_serve_at(time_s: float) -> bool:
-        return can_nodes_serve(manifest, staying + [x for end_s, x in returning if end_s <= time_s])
+        return can_nodes_serve(
+            manifest, staying + [node for end_s, node in returning if end_s <= time_s]
+        )
 
     times_s = sorted({end_s for end_s, _ in returning})
     if (index := bisect_left(times_s, True, key=can_serve_at)) == len(times_s):
@@ -251,7 +257,9 @@ def _diagnose_absences(
 
 def _diagnose_errors(nodes: list[NodeStatus]) -> Diagnosis | None:
     if items := [
-        f"{x.name}: {x.explanation}" for x in nodes if x.explanation and not x.has_cut_link
+        f"{node.name}: {node.explanation}"
+        for node in nodes
+        if node.explanation and not node.has_cut_link
     ]:
         return Diagnosis(
             "worker_error",
@@ -309,7 +317,7 @@ def _divide_memory(
     manifest: ModelManifest, nodes: list[NodeStatus], token_count: int
 ) -> tuple[list[int], Collection[int]]:
     """Return the memory that any layer may use, and the layers that drained nodes can keep."""
-    sizes = {x.name: max(x.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for x in nodes}
+    sizes = {node.name: max(node.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0) for node in nodes}
     drained_layers = {node.name: node.owned_layers for node in nodes if has_pending_drain(node)}
     memory_bytes = [size for name, size in sizes.items() if name not in drained_layers]
     return memory_bytes, find_retained_owners(manifest, sizes, drained_layers, token_count)

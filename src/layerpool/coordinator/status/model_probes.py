@@ -33,7 +33,9 @@ class ModelProbes:
             elif not node.is_origin:
                 omitted_workers[node.name] = "joining" if node.state == "spare" else node.state
         return PoolCapacity(
-            workers=await asyncio.gather(*(self._probe_worker(s, request) for s in sessions)),
+            workers=await asyncio.gather(
+                *(self._probe_worker(session, request) for session in sessions)
+            ),
             omitted_workers=omitted_workers,
             pipeline_count=self._settings.pipeline_count,
             standby_mode=self._settings.standby_mode,

@@ -115,7 +115,9 @@ class PoolMonitor:
 
 
 def get_isolated_names(reports: list[CoordinatorReport]) -> set[str]:
-    return {name for r in reports for name, health in r.healths.items() if health.is_isolated}
+    return {
+        name for report in reports for name, health in report.healths.items() if health.is_isolated
+    }
 
 
 def refine_pipeline_state(pipeline: PipelineStatus, nodes: list[NodeStatus]) -> PipelineStatus:

@@ -34,16 +34,24 @@ def measure_pool(reports: list[CoordinatorReport], conditions: list[Fact]) -> Me
 
     Requests in a pipeline that does not serve make no progress, so they count as waiting.
     """
-    loads = {x.pipeline_id: x.load for report in reports for x in report.pipelines}.values()
+    loads = {
+        pipeline.pipeline_id: pipeline.load for report in reports for pipeline in report.pipelines
+    }.values()
     running_count = sum(load.running_count for load in loads if load.state == "serving")
+    request_count = sum(load.running_count + load.waiting_count for load in loads)
+    cache_token_count = sum(load.cache_token_count for load in loads)
     cache_capacity = sum(load.cache_token_capacity for load in loads)
     return Measures(
         max_running_count=running_count,
-        max_waiting_count=sum(x.running_count + x.waiting_count for x in loads) - running_count,
+        max_waiting_count=request_count - running_count,
         max_wait_s=sum_first_token_waits(reports).max_wait_s,
-        max_cache_ratio=min(sum(x.cache_token_count for x in loads) / max(cache_capacity, 1), 1.0),
-        max_slow_count=sum(x.kind in ("desktop_slow", "desktop_busy") for x in conditions),
-        max_down_count=sum(x.kind in ("desktop_down", "desktop_excluded") for x in conditions),
+        max_cache_ratio=min(cache_token_count / max(cache_capacity, 1), 1.0),
+        max_slow_count=sum(
+            condition.kind in ("desktop_slow", "desktop_busy") for condition in conditions
+        ),
+        max_down_count=sum(
+            condition.kind in ("desktop_down", "desktop_excluded") for condition in conditions
+        ),
     )
 
 
@@ -61,7 +69,11 @@ def list_pool_conditions(
 ) -> Iterator[Fact]:
     if not is_rebalancing_enabled:
         yield Fact("rebalancing_off", "")
-    states = {x.pipeline_id: x.load.state for report in reports for x in report.pipelines}
+    states = {
+        pipeline.pipeline_id: pipeline.load.state
+        for report in reports
+        for pipeline in report.pipelines
+    }
     if "serving" in states.values():  # otherwise the pool's outage has the cause
         for pipeline_id, state in states.items():
             if state != "serving":
@@ -101,8 +113,9 @@ def describe_outage(outage: Diagnosis | None, coordinator: str) -> Fact:
 
 def describe_cutover(cutover: Cutover) -> Fact:
     texts = [
-        f"{format_layers(range(x.start_layer, x.end_layer))} {x.source} → {x.destination}"
-        for x in cutover.moves[:MAX_LISTED_MOVE_COUNT]
+        f"{format_layers(range(move.start_layer, move.end_layer))} "
+        f"{move.source} → {move.destination}"
+        for move in cutover.moves[:MAX_LISTED_MOVE_COUNT]
     ]
     if (omitted_count := len(cutover.moves) - MAX_LISTED_MOVE_COUNT) > 0:
         texts.append(f"and {omitted_count} more")

@@ -88,12 +88,14 @@ def _set_loss_effects(
     A drained node has memory only for its own layers, so that says nothing about others.
     """
     may_stop = True
-    receivers = {x.name: x for x in usable if x.state != "draining" or x.owned_layers}
+    receivers = {
+        node.name: node for node in usable if node.state != "draining" or node.owned_layers
+    }
     for node in sorted(usable, key=lambda node: -node.memory_limit_bytes):
         is_receiver = node.name in receivers  # a recovery uses no other node's memory
         is_needed = False
         if is_receiver and (may_stop or has_pending_drain(node)):
-            others = [x for x in receivers.values() if x is not node]
+            others = [receiver for receiver in receivers.values() if receiver is not node]
             is_needed = not can_nodes_serve(manifest, others)
             may_stop &= is_needed or has_pending_drain(node)
         if is_needed or node.name in relay_names:
@@ -107,7 +109,11 @@ def _list_drained_nodes(usable: list[NodeStatus]) -> list[NodeStatus]:
 
     An owner's pause and a schedule stop a worker anyway, so only a drain can be blocked.
     """
-    return [x for x in usable if x.state == "draining" and x.drain_reasons == ["administrator"]]
+    return [
+        node
+        for node in usable
+        if node.state == "draining" and node.drain_reasons == ["administrator"]
+    ]
 
 
 def _diagnose_drains(manifest: ModelManifest, usable: list[NodeStatus]) -> Iterator[Diagnosis]:
@@ -132,7 +138,11 @@ def _diagnose_deferred_drains(
     manifest: ModelManifest, pipelines: list[PipelineStatus], usable: list[NodeStatus]
 ) -> Iterator[Diagnosis]:
     """Report the drains that wait for running requests to release their cache."""
-    drained = [x for x in _list_drained_nodes(usable) if x.owned_layers and not x.is_drain_blocked]
+    drained = [
+        node
+        for node in _list_drained_nodes(usable)
+        if node.owned_layers and not node.is_drain_blocked
+    ]
     deferred: list[NodeStatus] = []
     max_missing_bytes = 0
     for pipeline in pipelines:
@@ -140,7 +150,9 @@ def _diagnose_deferred_drains(
         owners = [node for node in drained if node.pipeline_id == pipeline_id]
         if not (owners and load.cache_token_count):
             continue
-        staying = [x for x in usable if x.pipeline_id == pipeline_id and x.state != "draining"]
+        staying = [
+            node for node in usable if node.pipeline_id == pipeline_id and node.state != "draining"
+        ]
         token_count = load.cache_token_count + load.growth_token_count
         if missing_bytes := count_missing_memory(manifest, staying, token_count):
             deferred += owners
@@ -158,7 +170,11 @@ def _diagnose_deferred_drains(
 def _diagnose_drain_obstacles(
     pipelines: list[PipelineStatus], usable: list[NodeStatus]
 ) -> Iterator[Diagnosis]:
-    obstacles = {name: x for pipeline in pipelines for name, x in pipeline.drain_obstacles.items()}
+    obstacles = {
+        name: obstacle
+        for pipeline in pipelines
+        for name, obstacle in pipeline.drain_obstacles.items()
+    }
     drained = [node for node in _list_drained_nodes(usable) if not node.is_drain_blocked]
     for obstacle, (cause, remedy) in DRAIN_OBSTACLES.items():
         if nodes := [node for node in drained if obstacles.get(node.name) == obstacle]:

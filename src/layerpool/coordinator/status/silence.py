@@ -99,7 +99,7 @@ class SilenceFilter:
         self._checked_boot_time_s = get_boot_time_s()
         if not self._has_frozen_recently():
             sessions = self._workers.sessions.values()
-            self._responsive_names = [s.name for s in sessions if s.is_responsive]
+            self._responsive_names = [session.name for session in sessions if session.is_responsive]
 
     def _has_frozen_recently(self) -> bool:
         return get_time_s() - self._freeze_end_s < WORKER_RECONNECT_S
@@ -114,7 +114,9 @@ class SilenceFilter:
             shortage = Shortage(led.leadership_revision, now_s)
         self._shortages[led.pipeline_id] = shortage
         memory_bytes = {name: self._get_usable_bytes(name, healths) for name in members.nodes}
-        silent_names = {n for n in members.nodes if n not in healths or healths[n].has_timed_out}
+        silent_names = {
+            name for name in members.nodes if name not in healths or healths[name].has_timed_out
+        }
         shortage.missed_names = set(filter(memory_bytes.get, shortage.missed_names | silent_names))
         if (
             shortage.missed_names

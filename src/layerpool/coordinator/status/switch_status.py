@@ -23,11 +23,17 @@ def add_switches(
     The nodes of `status` have their labels; those without one get their inferred groups.
     """
     labels, switch_map = {node.switch for node in status.nodes}, workers.switch_map
-    nodes = [replace(x, switch=switch_map.get_switch(x.name, x.switch)) for x in status.nodes]
+    nodes = [
+        replace(node, switch=switch_map.get_switch(node.name, node.switch)) for node in status.nodes
+    ]
     usable = [node for node in nodes if node.state in USABLE_STATES]
-    reports = {n: s.report for n, s in workers.sessions.items() if s.is_responsive and s.report}
+    reports = {
+        name: session.report
+        for name, session in workers.sessions.items()
+        if session.is_responsive and session.report
+    }
     sent_rates, received_rates = _sum_uplink_rates(nodes, reports)
-    port_rate = median([x.link_bytes_per_s for x in usable if x.link_bytes_per_s] or [0.0])
+    port_rate = median([node.link_bytes_per_s for node in usable if node.link_bytes_per_s] or [0.0])
     speeds = {
         node.name: report.probe.sustained_ratio / predict_nominal_duration_s(report.probe.cost)
         for node in usable
@@ -78,7 +84,11 @@ def _predict_loss(
     layers: dict[int | None, set[int]] = defaultdict(set)
     for node in remaining:
         layers[node.pipeline_id].update(node.owned_layers, node.standby_layers)
-    exposed = [p for p in status.pipelines if len(layers[p.pipeline_id]) < manifest.layer_count]
+    exposed = [
+        pipeline
+        for pipeline in status.pipelines
+        if len(layers[pipeline.pipeline_id]) < manifest.layer_count
+    ]
     stream_count = sum(pipeline.load.running_count for pipeline in exposed)
     if not can_nodes_serve(manifest, remaining):
         return "outage", stream_count

@@ -314,7 +314,9 @@ class StoreGuard:
 
     def _list_revoked_token_ids(self) -> list[str]:
         tokens = self._policies.current.tokens if self._policies.current else []
-        return [x.token_id for x in tokens if x.is_revoked and x.role == "coordinator"]
+        return [
+            token.token_id for token in tokens if token.is_revoked and token.role == "coordinator"
+        ]
 
     def _is_raise_due(self, history: StoreHistory) -> bool:
         if self._timeline_id not in history.timelines:  # at a start, and in a new era

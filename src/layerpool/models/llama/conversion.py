@@ -126,7 +126,9 @@ class LayerConverter:
     def _create_calibrator(self) -> Calibrator:
         table = self._checkpoint.tensors[EMBEDDING_TENSOR_NAME]
         token_ids = list_calibration_tokens(self._config.vocabulary_size)
-        rows = np.concatenate([self._checkpoint.read_rows(table, i, i + 1) for i in token_ids])
+        rows = np.concatenate(
+            [self._checkpoint.read_rows(table, token_id, token_id + 1) for token_id in token_ids]
+        )
         return Calibrator(self._config, self._kernels, decode_rows(rows, table.weight_type))
 
     def _load_original_layer(self, layer_index: int) -> dict[Section, ByteArray]:

@@ -103,7 +103,11 @@ class GgufCheckpoint:
 
     def _translate_settings(self) -> dict[str, Any]:
         prefix = f"{self._architecture}."
-        values = {k.removeprefix(prefix): v for k, v in self._metadata.items() if prefix in k}
+        values = {
+            key.removeprefix(prefix): value
+            for key, value in self._metadata.items()
+            if prefix in key
+        }
         model_type = self._architecture
         if values.get("expert_count") or model_type == "qwen3moe":
             if model_type not in _EXPERT_MODEL_TYPES:

@@ -58,7 +58,9 @@ def inspect_source(
     lines = (
         _describe_name(checkpoint.name, checkpoint.repository.revision)
         | {
-            "Weight types": ", ".join(f"{n} {share:.0%}" for n, share in shares if share >= 0.005),
+            "Weight types": ", ".join(
+                f"{name} {share:.0%}" for name, share in shares if share >= 0.005
+            ),
             "Download": format_size(download_bytes) if download_bytes else "none",
             "Disk for the import": format_size(download_bytes + sum(sizes)),
         }

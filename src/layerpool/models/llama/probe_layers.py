@@ -69,7 +69,9 @@ def create_probe_layer(config: LlamaConfig, kernels: Kernels) -> LlamaLayer:
     size_bytes = min(WEIGHT_BUFFER_BYTES, max(section.data_bytes for section in sections))
     size_bytes = max(size_bytes, *(section.stored_shape[1] for section in sections))
     buffer = _WeightBuffer(size_bytes, lambda: None)
-    return LlamaLayer(config, kernels, {s: buffer.create_rows(s) for s in sections})
+    return LlamaLayer(
+        config, kernels, {section: buffer.create_rows(section) for section in sections}
+    )
 
 
 def create_probe_layers(
@@ -80,7 +82,9 @@ def create_probe_layers(
     kernels, buffer = Kernels(thread_count), _WeightBuffer(WEIGHT_BUFFER_BYTES, yield_thread)
 
     def create_layer(config: LlamaConfig, sections: list[Section]) -> LlamaLayer:
-        return LlamaLayer(config, kernels, {s: buffer.create_rows(s) for s in sections})
+        return LlamaLayer(
+            config, kernels, {section: buffer.create_rows(section) for section in sections}
+        )
 
     sections = list_decoder_sections(config, config.layer_count // 2)
     layer_count = math.ceil(WEIGHT_BUFFER_BYTES / sum(section.data_bytes for section in sections))
@@ -90,7 +94,9 @@ def create_probe_layers(
     attention_layer = create_layer(narrow_config, list_decoder_sections(narrow_config, 0))
 
     # Sampling never yields the thread, so it is timed on a part of the vocabulary.
-    head_bytes = sum(s.data_bytes for s in _list_output_sections(config) if s.name == "head")
+    head_bytes = sum(
+        section.data_bytes for section in _list_output_sections(config) if section.name == "head"
+    )
     part_size = config.vocabulary_size // math.ceil(head_bytes / WEIGHT_BUFFER_BYTES)
     part_config = msgspec.structs.replace(config, vocabulary_size=part_size)
     output_layer = create_layer(part_config, _list_output_sections(part_config))
@@ -104,7 +110,11 @@ def create_probe_layers(
 
 
 def _list_output_sections(config: LlamaConfig) -> list[Section]:
-    return [s for s in list_sections(config, config.layer_count - 1) if s.name != "embedding"]
+    return [
+        section
+        for section in list_sections(config, config.layer_count - 1)
+        if section.name != "embedding"
+    ]
 
 
 def _check_sizes(config: LlamaConfig) -> None:

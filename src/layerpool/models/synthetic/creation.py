@@ -58,7 +58,9 @@ def _has_synthetic_model(directory: Path) -> bool:
         (directory / MANIFEST_FILE_NAME).exists()
         and read_manifest(directory).backend == "synthetic"
         and compute_tokenizer_digest(directory)
-        == hash_tokenizer_files({k: v.encode() for k, v in build_tokenizer_files().items()})
+        == hash_tokenizer_files(
+            {name: content.encode() for name, content in build_tokenizer_files().items()}
+        )
     )
 
 

@@ -145,7 +145,10 @@ class EventRunner:
                 unix_time_s = get_unix_time_s()
                 try:
                     await asyncio.gather(
-                        *(asyncio.to_thread(self._update_host, h, event, is_undo) for h in hosts)
+                        *(
+                            asyncio.to_thread(self._update_host, host, event, is_undo)
+                            for host in hosts
+                        )
                     )
                     break
                 except AdminError as error:
@@ -180,11 +183,15 @@ class EventRunner:
         active = [fault.event for fault in faults if host in fault.hosts]
         match event.action:
             case "throttle":
-                pool.throttle_host(host, min((e.factor or 1.0 for e in active), default=1.0))
+                pool.throttle_host(
+                    host, min((other_event.factor or 1.0 for other_event in active), default=1.0)
+                )
             case "kill" if not is_undo:
                 pool.kill_host(host, event.disk or "keep")
             case "kill" if not active:
-                is_offline = any(w.name == host and not w.is_online for w in pool.spec.workers)
+                is_offline = any(
+                    worker.name == host and not worker.is_online for worker in pool.spec.workers
+                )
                 if not is_offline or host in self._started_hosts:
                     pool.start_host(host)
             case "start":
@@ -204,10 +211,12 @@ class EventRunner:
                     }
                 )
             case "limit_link":
-                rates = (scale_link_rate(e.link_mbit_s or 0, scale) for e in active)
+                rates = (
+                    scale_link_rate(other_event.link_mbit_s or 0, scale) for other_event in active
+                )
                 pool.limit_link(host, min(rates, default=None))
             case "limit_memory":
-                limits = (scale_memory(e.memory_gb or 0, scale) for e in active)
+                limits = (scale_memory(other_event.memory_gb or 0, scale) for other_event in active)
                 pool.limit_memory(host, min(limits, default=None))
             case "drain":
                 pool.drain_host(host, bool(active))

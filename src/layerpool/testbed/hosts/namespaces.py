@@ -120,7 +120,9 @@ class NamespaceNetwork(Network):
         self._addresses = {LOAD_GENERATOR: str(subnet[1])}
         self._addresses |= {host: saved[host].address for host in bytes_per_s if host in saved}
         used_addresses = set(self._addresses.values())
-        free_addresses = (str(a) for a in subnet.hosts() if str(a) not in used_addresses)
+        free_addresses = (
+            str(address) for address in subnet.hosts() if str(address) not in used_addresses
+        )
         self._addresses |= {host: next(free_addresses) for host in bytes_per_s if host not in saved}
         super().__init__(
             {host: Endpoint(self._addresses[host], DEFAULT_HTTP_PORT) for host in bytes_per_s}
@@ -134,7 +136,9 @@ class NamespaceNetwork(Network):
         if saved:
             address = ipaddress.IPv4Address(next(iter(saved.values())).address)
             indexes = [index for index in indexes if address in SUBNETS[index]]
-        local_addresses = {a.address for entry in psutil.net_if_addrs().values() for a in entry}
+        local_addresses = {
+            address.address for entry in psutil.net_if_addrs().values() for address in entry
+        }
         for index in indexes:
             if local_addresses.isdisjoint(map(str, SUBNETS[index])):
                 try:

@@ -72,7 +72,9 @@ class LocalPool(Pool):
         self.log_directory = log_directory or self.state_directory / "logs"
         self.model: ModelDirectory = open_model(spec.model_path.absolute(), derive_weights=True)
         self.throttle_method = select_throttle_method(spec.options.throttle_method)
-        self.local_hosts = [h for h in spec.host_names if local_hosts is None or h in local_hosts]
+        self.local_hosts = [
+            host for host in spec.host_names if local_hosts is None or host in local_hosts
+        ]
         self.network = network or Network({})
         self._is_temporary = is_temporary
         self._external_access = access
@@ -189,7 +191,9 @@ class LocalPool(Pool):
 
     def _has_enrolled_worker(self) -> bool:
         hosts = [host for host, worker in self._workers.items() if worker.is_online]
-        return any((self.get_data_directory(h) / CREDENTIALS_FILE_NAME).exists() for h in hosts)
+        return any(
+            (self.get_data_directory(host) / CREDENTIALS_FILE_NAME).exists() for host in hosts
+        )
 
     def confirm_store(self, *options: str) -> None:
         """Run `layerpool confirm` as the operator of a pool with one coordinator."""
@@ -358,8 +362,8 @@ class LocalPool(Pool):
         if self.network.has_link_control:
             self.network.set_link_rates(
                 {
-                    h: self.spec.get_link_rate(h) if is_limited else None
-                    for h in self.spec.host_names
+                    host: self.spec.get_link_rate(host) if is_limited else None
+                    for host in self.spec.host_names
                 }
             )
             uplink_rates = self.spec.uplink_bytes_per_s

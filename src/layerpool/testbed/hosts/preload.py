@@ -28,7 +28,8 @@ class Preloader:
     """Selects the layers. Subclasses write them."""
 
     def __init__(self, pool: Pool) -> None:
-        self._hosts = {w.name for w in pool.spec.workers if w.is_online} & set(pool.local_hosts)
+        online_names = {worker.name for worker in pool.spec.workers if worker.is_online}
+        self._hosts = online_names & set(pool.local_hosts)
         self._disk_bytes = pool.spec.disk_bytes
         self._layer_sizes = [file.size_bytes for file in pool.model.manifest.layers]
         self._remaining_hosts = set(self._hosts)
@@ -54,9 +55,13 @@ class Preloader:
             if node.name in self._hosts and node.assigned_layers:
                 if node.pipeline_id in planned_ids:
                     self._remaining_hosts.discard(node.name)
-                layers = [i for i in node.assigned_layers if (node.name, i) not in self._submitted]
-                self._submitted.update((node.name, i) for i in layers)
-                tasks += [(i not in node.owned_layers, i, node.name) for i in layers]
+                layers = [
+                    layer
+                    for layer in node.assigned_layers
+                    if (node.name, layer) not in self._submitted
+                ]
+                self._submitted.update((node.name, layer) for layer in layers)
+                tasks += [(layer not in node.owned_layers, layer, node.name) for layer in layers]
         for _, layer, host in sorted(tasks):
             self._write_layer(host, layer)
 

@@ -25,7 +25,7 @@ def format_summary(report: Report) -> str:
         "First token": f"median {format_seconds('time_to_first_token_p50_s')}, "
         f"p99 {format_seconds('time_to_first_token_p99_s')}",
         "Requests": ", ".join(
-            f"{n} {name}" for name, n in sorted(report["outcome_counts"].items())
+            f"{count} {name}" for name, count in sorted(report["outcome_counts"].items())
         ),
         "Moved layers": report["moved_layer_count"],
         "CPU steal": f"{report.get('cpu_steal_ratio', 0):.1%} of this machine's runnable time",

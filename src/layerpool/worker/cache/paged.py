@@ -239,7 +239,9 @@ class PagedCache:
             for lengths in (layer_cache.lengths, layer_cache.fenced_lengths):
                 lengths[index] = min(lengths[index], max_length)
             ranges = layer_cache.detached_ranges.pop(index, ())
-            if kept := [(s, min(end, max_length)) for s, end in ranges if s < max_length]:
+            if kept := [
+                (start, min(end, max_length)) for start, end in ranges if start < max_length
+            ]:
                 layer_cache.detached_ranges[index] = kept
 
     def truncate_sequences(self, trusted: list[TrustedCache]) -> None:

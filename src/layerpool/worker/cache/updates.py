@@ -24,7 +24,9 @@ def count_segment_entries(segment: CacheSegment) -> int:
 
 def select_rows(segment: CacheSegment, is_selected: Collection[bool]) -> CacheSegment:
     columns = (segment.sequence_ids, segment.start_positions, segment.token_counts)
-    return CacheSegment(segment.layers, *(list(compress(c, is_selected)) for c in columns))
+    return CacheSegment(
+        segment.layers, *(list(compress(column, is_selected)) for column in columns)
+    )
 
 
 def split_segment(segment: CacheSegment, entry_bytes: int) -> Iterator[CacheSegment]:
@@ -90,7 +92,7 @@ def read_segments(
         if present_count := np.count_nonzero(is_present):
             if present_count < len(indexes):
                 segment = select_rows(segment, is_present)
-                indexes, starts, counts = (a[is_present] for a in (indexes, starts, counts))
+                indexes, starts, counts = (array[is_present] for array in (indexes, starts, counts))
             slots = cache.get_slots(indexes, starts, counts)
             present_segments.append(
                 CacheSegment(

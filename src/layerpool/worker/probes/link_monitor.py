@@ -254,8 +254,10 @@ class LinkMonitor:
         await run_concurrently(
             clock.run_until(timeout_s),
             *(
-                repeat_download(*p)
-                for p in enumerate(self._select_peers(peers, CHECK_PEER_COUNT, fast_index=0))
+                repeat_download(*indexed_peer)
+                for indexed_peer in enumerate(
+                    self._select_peers(peers, CHECK_PEER_COUNT, fast_index=0)
+                )
             ),
             return_when=asyncio.FIRST_COMPLETED,
         )

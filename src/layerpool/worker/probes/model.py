@@ -84,7 +84,9 @@ class _ModelProbe:
         self._samples: dict[Hashable, list[tuple[float, float]]] = defaultdict(list)
         self._layers = create_probe_layers(manifest, thread_count, yield_thread)
         self._max_position = max(min(CONTEXT_TOKENS, manifest.max_context_tokens - 32), 1)
-        self._token_counts = [n for n in TOKEN_COUNTS if n <= max(manifest.max_context_tokens, 16)]
+        self._token_counts = [
+            count for count in TOKEN_COUNTS if count <= max(manifest.max_context_tokens, 16)
+        ]
         value_count = -(-manifest.activation_bytes // 4)
         values = np.random.default_rng(0).random((max(TOKEN_COUNTS), value_count), np.float32) - 0.5
         self._activations = values.view(np.uint8)[:, : manifest.activation_bytes]
@@ -198,8 +200,11 @@ class _ModelProbe:
 
         layer_count, sampling_factor = len(self._layers.layers), self._layers.sampling_factor
         return ModelCosts(
-            [(n, get_median_s(("layer", n)) / layer_count) for n in self._token_counts],
-            [(n, get_median_s(("sampling", n)) * sampling_factor) for n in SAMPLED_ROW_COUNTS],
+            [(count, get_median_s(("layer", count)) / layer_count) for count in self._token_counts],
+            [
+                (count, get_median_s(("sampling", count)) * sampling_factor)
+                for count in SAMPLED_ROW_COUNTS
+            ],
             get_context_s("decode"),
             get_context_s("prompt"),
         )

@@ -80,7 +80,9 @@ class SpeedProbe:
             return None
         share = (get_thread_time_s() - self._start_cpu_s) / (get_time_s() - self._start_s)
         durations_s = select_durations(self._cpu_durations_s, self._elapsed_durations_s)
-        medians_s = (statistics.median(durations_s[i::layout_count]) for i in range(layout_count))
+        medians_s = (
+            statistics.median(durations_s[index::layout_count]) for index in range(layout_count)
+        )
         cost = self._solve_cost(*medians_s)
         return ProbeResult(probe_index, cost, min(max(share, 0.01), 1.0))
 

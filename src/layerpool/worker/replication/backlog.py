@@ -104,7 +104,9 @@ class PullTracker:
                 continue
             # A range that this worker's own job has reached is merged by pulling it again.
             ranges = (
-                r for r in layer_cache.detached_ranges.get(index, ()) if r[0] > present_length
+                detached_range
+                for detached_range in layer_cache.detached_ranges.get(index, ())
+                if detached_range[0] > present_length
             )
             yield sequence_id, length, [(0, present_length), *ranges]
 

@@ -178,7 +178,9 @@ class CacheFollower:
     def update_sources(self, is_new_revocation: bool = False) -> None:
         node, previous_writers = self._node, self._writers
         self._writers, self._former_owners = {}, find_former_owners(node.plans, node.name)
-        owners_by_route = [get_owners(get_route_stages(p, r)) for p in node.plans for r in Route]
+        owners_by_route = [
+            get_owners(get_route_stages(plan, route)) for plan in node.plans for route in Route
+        ]
         source_layers: dict[str, list[int]] = {}
         standby_sources = node.assignment.standby_sources if node.assignment else {}
         for layer in filter(node.caches.layers.__contains__, node.holdings):
@@ -192,14 +194,18 @@ class CacheFollower:
                 source = self._sources.pop(name)
                 source.layers, source.backlogs = [], {}  # its tasks may take one more step
                 self._source_tasks.pop(name).cancel()
-        changed = {k for k, names in self._writers.items() if names != previous_writers.get(k)}
+        changed = {
+            layer for layer, names in self._writers.items() if names != previous_writers.get(layer)
+        }
         moved_layers = self._prompt_layers ^ node.caches.prompts.layers.keys()
         self._prompt_layers = set(node.caches.prompts.layers)
         shed_layers = self._select_shed_layers()
         changed |= moved_layers | (shed_layers ^ self._shed_layers)
         self._shed_layers, owned_layers = shed_layers, node.owned_layers - shed_layers
         changed |= owned_layers - self._live_layers - self._prompt_layers
-        deferred_layers = frozenset(key for key, h in node.holdings.items() if h.is_deferred)
+        deferred_layers = frozenset(
+            key for key, holding in node.holdings.items() if holding.is_deferred
+        )
         changed |= deferred_layers & self._live_layers - node.owned_layers
         self._live_layers -= deferred_layers | shed_layers
         self._live_layers = (self._live_layers | owned_layers) & node.cache.layers.keys()
@@ -214,7 +220,9 @@ class CacheFollower:
             source.layers = layers
             source.has_backlog.set()  # a copy may be deferred no longer
             kept_layers = set(layers) - moved_layers
-            source.backlogs = {k: v for k, v in source.backlogs.items() if k in kept_layers}
+            source.backlogs = {
+                layer: backlog for layer, backlog in source.backlogs.items() if layer in kept_layers
+            }
             if len(kept_layers) < len(layers):
                 source.backlog_serial = source.synchronized_serial
             if needs_request or self._get_catch_up_layers(source):
@@ -307,7 +315,11 @@ class CacheFollower:
 
         Third copies go first. Late pushes would keep no other standby current either.
         """
-        layers = [k for k in source.layers if k in self._live_layers and not self._is_needed(k)]
+        layers = [
+            layer
+            for layer in source.layers
+            if layer in self._live_layers and not self._is_needed(layer)
+        ]
         layers = list(filter(self._is_third_copy, layers)) or layers
         for layer in layers[len(layers) // 2 :]:
             self._live_layers.remove(layer)
@@ -322,7 +334,11 @@ class CacheFollower:
         node, limiter = self._node, self._push_limiter
         standbys = sorted(
             (node.holdings[layer] for layer in self._writers if layer not in node.owned_layers),
-            key=lambda h: (not h.is_urgent, self._is_third_copy(h.layer), not h.has_weights),
+            key=lambda holding: (
+                not holding.is_urgent,
+                self._is_third_copy(holding.layer),
+                not holding.has_weights,
+            ),
         )
         previous_layers, rate = set(limiter.suspended_at_s), self._endpoint.link.bytes_per_s
         previous_max_rate = limiter.max_bytes_per_s
@@ -462,7 +478,9 @@ class CacheFollower:
                 backlogs.update(self._create_backlogs(message, keys))
         # What a standby's cache lacks is no evidence that this one is complete.
         backlogs = {
-            k: b for k, b in backlogs.items() if not b.is_gap or source.name in self._writers[k]
+            layer: backlog
+            for layer, backlog in backlogs.items()
+            if not backlog.is_gap or source.name in self._writers[layer]
         }
         source.backlogs, source.backlog_serial = backlogs, serial
         for layer, backlog in backlogs.items():
@@ -522,7 +540,14 @@ class CacheFollower:
                 for priority, backlog in candidates
             ]
         candidates.sort(key=lambda candidate: candidate[0])
-        return next((c for c in candidates if self._pulls.has_unrequested_entries(c[1])), None)
+        return next(
+            (
+                candidate
+                for candidate in candidates
+                if self._pulls.has_unrequested_entries(candidate[1])
+            ),
+            None,
+        )
 
     def _has_better_source(self, source: Source, layer: int) -> bool:
         """Avoid a slow source, and an owner whose link the leader has given to other copies."""
@@ -568,8 +593,10 @@ class CacheFollower:
         """
         await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
         while not all(
-            self._pulls.is_complete(self._select_prompts(b) if key in self._prompt_layers else b)
-            for key, b in source.backlogs.items()
+            self._pulls.is_complete(
+                self._select_prompts(backlog) if key in self._prompt_layers else backlog
+            )
+            for key, backlog in source.backlogs.items()
         ):
             await asyncio.sleep(IDLE_CHECK_INTERVAL_S)
 

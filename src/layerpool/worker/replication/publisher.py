@@ -138,7 +138,9 @@ class CachePublisher:
                 layers = [key for key in segment.layers if key in subscription.request.live_layers]
                 for offset in range(0, len(layers), step):
                     part = replace(segment, layers=layers[offset : offset + step])
-                    subscription.queue += [(now_s, p) for p in split_segment(part, entry_bytes)]
+                    subscription.queue += [
+                        (now_s, chunk) for chunk in split_segment(part, entry_bytes)
+                    ]
                     subscription.has_items.set()
                     if subscription.is_catching_up:
                         subscription.needs_flush.set()

@@ -61,7 +61,8 @@ class PushLimiter:
         self.max_bytes_per_s = PACED_PUSH_SHARE * budget_bytes_per_s if is_paced else math.inf
         self._window_start_s, self._received_bytes, self._source_names = now_s, 0, set()
         timeouts_s = {
-            h.layer: MAX_FULL_SUSPENSION_S if h.has_weights else math.inf for h in standbys
+            holding.layer: MAX_FULL_SUSPENSION_S if holding.has_weights else math.inf
+            for holding in standbys
         }
         suspended = self.suspended_at_s = {
             layer: time_s

@@ -48,7 +48,8 @@ class WeightDisk:
     def set_holdings(self, holdings: Collection[Holding]) -> None:
         holdings = {Holding(holding.layer, has_weights=holding.has_weights) for holding in holdings}
         if holdings != self._holdings:
-            dropped_layers = {h.layer for h in self._holdings} - {h.layer for h in holdings}
+            dropped_layers = {holding.layer for holding in self._holdings}
+            dropped_layers -= {holding.layer for holding in holdings}
             self._holdings, self._changed_s = holdings, get_time_s()
             self._ranks = rank_layers(self._node, holdings, len(self._ranks))
             for layer in dropped_layers:
@@ -104,7 +105,9 @@ class WeightDisk:
             if self.files.free_bytes < PREFETCH_RESERVE_BYTES:
                 self._discard_prefetches()
             sizes = self._get_file_sizes()
-            prefetched_bytes = sum(n for key, n in sizes.items() if self._ranks[key] > LOADED_RANK)
+            prefetched_bytes = sum(
+                size_bytes for key, size_bytes in sizes.items() if self._ranks[key] > LOADED_RANK
+            )
             excess_bytes = min(MIN_FREE_BYTES - self.files.free_bytes, prefetched_bytes)
             self._delete_layers(select_evictions(self._ranks, sizes, excess_bytes, LOADED_RANK))
         if self._get_used_bytes() > self.limit_bytes:

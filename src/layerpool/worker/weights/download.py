@@ -254,7 +254,11 @@ class WeightClient:
             )
 
         groups = [
-            (use_peers, [p for p in peers if p not in unreachable], SOURCE_COUNTS[traffic_class])
+            (
+                use_peers,
+                [peer for peer in peers if peer not in unreachable],
+                SOURCE_COUNTS[traffic_class],
+            )
         ]
         if traffic_class is not TrafficClass.PREFETCH:
             idle_sources = [peer for peer in sources.fallbacks if peer[0] not in self.decode_nodes]

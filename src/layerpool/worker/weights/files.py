@@ -79,7 +79,9 @@ class WeightFiles:
     def scan_directory(self) -> None:
         try:
             names = set(self.directory.list_files())
-            layers = (i for i in range(len(self.layer_files)) if self.get_name(i) in names)
+            layers = (
+                layer for layer in range(len(self.layer_files)) if self.get_name(layer) in names
+            )
             self.layers = frozenset(layers) - self._unusable_layers
             self.free_bytes = self.directory.get_free_bytes()
         except OSError as error:

@@ -84,18 +84,32 @@ class WeightLoader:
     def get_transfers(self) -> list[Transfer]:
         """Return the running downloads. Prefetches are omitted, since nothing waits for them."""
         return [
-            Transfer(layer, "weights", next(reversed(d.sources)), d.completed_bytes, d.size_bytes)
-            for layer, d in (self._disk.downloads | self.downloads).items()
-            if d.sources and layer in self._node.holdings
+            Transfer(
+                layer,
+                "weights",
+                next(reversed(download.sources)),
+                download.completed_bytes,
+                download.size_bytes,
+            )
+            for layer, download in (self._disk.downloads | self.downloads).items()
+            if download.sources and layer in self._node.holdings
         ]
 
     def update_layers(self) -> None:
         """Release what the node no longer holds, and reconsider the transfer order."""
         node = self._node
-        self.weights = {k: v for k, v in self.weights.items() if k in node.layers}
-        self.downloads = {k: v for k, v in self.downloads.items() if self._lacks_weights(k)}
+        self.weights = {
+            layer: weights for layer, weights in self.weights.items() if layer in node.layers
+        }
+        self.downloads = {
+            layer: download
+            for layer, download in self.downloads.items()
+            if self._lacks_weights(layer)
+        }
         self._failing_since_s = {
-            k: s for k, s in self._failing_since_s.items() if k in node.holdings
+            layer: since_s
+            for layer, since_s in self._failing_since_s.items()
+            if layer in node.holdings
         }
         self._retry_s = {
             layer: min(time_s, get_time_s() + RETRY_DELAY_S) if layer in node.holdings else time_s

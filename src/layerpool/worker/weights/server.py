@@ -91,14 +91,18 @@ class WeightServer:
     def _admit_upload(self, connection: Connection, request: WeightRequest) -> bool:
         now_s = get_time_s()
         upload = (connection.peer.name, request.traffic_class, now_s)
-        active_classes = [c for c, s in self._uploads.values() if now_s - s < UPLOAD_TIMEOUT_S]
+        active_classes = [
+            traffic_class
+            for traffic_class, time_s in self._uploads.values()
+            if now_s - time_s < UPLOAD_TIMEOUT_S
+        ]
         if self._origin_model:  # it sends a layer once; the recipient passes it on
             name, traffic_class, last_s = self._origin_recipients.get(request.layer, upload)
             is_taken = name != connection.peer.name and now_s - last_s < ORIGIN_EXCLUSION_S
             if is_taken and traffic_class <= request.traffic_class:
                 return False
             is_full = request.has_peer_source and any(
-                c <= request.traffic_class for c in active_classes
+                traffic_class <= request.traffic_class for traffic_class in active_classes
             )
         else:
             is_full = active_classes.count(request.traffic_class) >= MAX_PEER_UPLOAD_COUNT

@@ -317,7 +317,9 @@ class EtcdMember:
                     continue
                 reports = self._exclude_failing_members(reports)
                 reports[self._name] = self._create_report()
-                if self._has_all_reports(reports) and all(r.stop_id for r in reports.values()):
+                if self._has_all_reports(reports) and all(
+                    report.stop_id for report in reports.values()
+                ):
                     # Two equal polls prove that all members were stopped at one instant.
                     if reports != previous_reports:
                         await self._beacon.wait_for_senders()  # an old peer list may be incomplete
@@ -366,7 +368,7 @@ class EtcdMember:
             if now_s - time_s > FAILING_MEMBER_TIMEOUT_S
         }
         lost_names = {
-            n for n in failing_names if self._peer_list.is_declared_lost(reports[n].entry)
+            name for name in failing_names if self._peer_list.is_declared_lost(reports[name].entry)
         }
         if names := ", ".join(sorted(failing_names - lost_names)):
             self._log_warning(
@@ -606,7 +608,9 @@ class EtcdMember:
             await asyncio.sleep(PEER_POLL_INTERVAL_S)
             with contextlib.suppress(OSError):  # the next poll saves the peer list
                 reports, own_report = await self._poll_peers(), self._create_report()
-                is_outdated = any(is_recovery_outdated(own_report, r) for r in reports.values())
+                is_outdated = any(
+                    is_recovery_outdated(own_report, report) for report in reports.values()
+                )
                 if is_outdated and self._membership is not None and not self._has_majority():
                     logger.warning("another coordinator has a different etcd log; stopping etcd")
                     return
