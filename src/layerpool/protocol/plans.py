@@ -59,11 +59,6 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     def is_revocation(self) -> bool:
         return self.revocation_epoch == self.epoch
 
-    def get_stage(self, layer: int) -> Stage | None:
-        return next(
-            (stage for stage in self.stages if stage.start_layer <= layer < stage.end_layer), None
-        )
-
 
 class PipelineMembers(msgspec.Struct, frozen=True):
     nodes: tuple[str, ...]

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import logging
 from collections.abc import Collection
 from pathlib import Path
 from typing import TypeVar
@@ -42,7 +41,6 @@ MEMBER_FILE_NAME = "etcd-member.json"
 REPORT_TIMEOUT_S = 1.5
 ENROLLMENT_TIMEOUT_S = 4.0
 
-logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
