@@ -26,7 +26,7 @@ from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.drafter.source import open_draft_model
 from layerpool.coordinator.identity.access import format_current_token
 from layerpool.coordinator.identity.address_change import wait_for_address_change
-from layerpool.coordinator.identity.https import HttpsPort, get_api_url, load_office_context
+from layerpool.coordinator.identity.https import HttpsPort, get_api_url, load_custom_tls_context
 from layerpool.coordinator.membership.witnesses import WitnessService
 from layerpool.coordinator.model_files.model_source import open_or_import_model
 from layerpool.coordinator.node import (
@@ -75,7 +75,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
     """Serve until SIGTERM or SIGINT."""
     if config.model is None:
         raise LayerpoolError("pass --model: a model directory, a checkpoint or a Hugging Face name")
-    office_context = load_office_context(config)
+    custom_tls_context = load_custom_tls_context(config)
     data_directory = Path(config.data_directory)
     check_mounts(data_directory)
     has_state = os.path.exists(data_directory / STATE_FILE_NAME)
@@ -91,7 +91,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
             config = msgspec.structs.replace(config, draft_model=str(draft_path))
 
         async def serve_until_signal() -> None:
-            task = asyncio.create_task(serve_pool(config, model, office_context, report_ready))
+            task = asyncio.create_task(serve_pool(config, model, custom_tls_context, report_ready))
             if sys.platform != "win32":
                 for signal_number in (signal.SIGTERM, signal.SIGINT):
                     asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
@@ -107,7 +107,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
 async def serve_pool(
     config: CoordinatorConfig,
     model: ModelDirectory,
-    office_context: ssl.SSLContext | None,
+    custom_tls_context: ssl.SSLContext | None,
     report_ready: ReadyCallback,
 ) -> None:
     """Run until cancelled. A new address or store, or the loss of the name, acts as a restart."""
@@ -124,7 +124,7 @@ async def serve_pool(
     while True:
         async with open_node(config, identify_model(model)) as node:
             host, authority = node.address.host, node.state.authority
-            https = HttpsPort(config, office_context, authority, node.policies, host)
+            https = HttpsPort(config, custom_tls_context, authority, node.policies, host)
             tasks = [serve_models(node, https.settings), https.follow_hosts_forever()]
             if config.discovery:
                 name = node.credentials.identity.name

@@ -25,7 +25,7 @@ DISK_RETRY_DELAY_S = 30.0
 logger = logging.getLogger(__name__)
 
 
-def load_office_context(config: CoordinatorConfig) -> ssl.SSLContext | None:
+def load_custom_tls_context(config: CoordinatorConfig) -> ssl.SSLContext | None:
     if config.https_certificate is None:
         return None
     return load_server_context(config.https_certificate, config.https_key)
@@ -57,7 +57,7 @@ class HttpsPort:
     def __init__(
         self,
         config: CoordinatorConfig,
-        office_context: ssl.SSLContext | None,
+        custom_tls_context: ssl.SSLContext | None,
         authority: PoolAuthority,
         policies: PolicyCache,
         advertised_host: str,
@@ -68,8 +68,10 @@ class HttpsPort:
         self._declared_hosts = list_declared_hosts(config, advertised_host)
         self._configured_hosts = (advertised_host, config.local_host, *config.https_names)
         self._issued_hosts: tuple[set[str], set[str]] | None = None
-        self._certificates = None if office_context else ServerCertificates(self._data_directory)
-        context = self._certificates.context if self._certificates else office_context
+        self._certificates = (
+            None if custom_tls_context else ServerCertificates(self._data_directory)
+        )
+        context = self._certificates.context if self._certificates else custom_tls_context
         self.settings = HttpsSettings(context, None, config.plain_http)
         self._update_certificates()
 
