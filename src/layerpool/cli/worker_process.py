@@ -161,7 +161,6 @@ async def _serve_model(
     model_digest: str,
 ) -> None:
     """Return after a shutdown, or raise `ModelChangedError` or `EnrolledAgainError`."""
-    worker = Worker(settings, credentials, sampler.sample_limits(), create_host(), model_digest)
 
     def add_address(address: Address) -> None:
         if address not in addresses:
@@ -175,7 +174,8 @@ async def _serve_model(
         if not shutdown.requested.is_set():
             worker.set_limits(sampler.measure_limits())
 
-    worker.on_pool_limits = apply_pool_limits
+    limits = sampler.sample_limits()
+    worker = Worker(settings, credentials, limits, create_host(), model_digest, apply_pool_limits)
     async with run_in_background(
         worker.run(),
         sampler.monitor_desktop(),

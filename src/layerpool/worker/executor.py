@@ -55,11 +55,12 @@ class Executor:
         manifest: ModelManifest,
         on_job_finished: Callable[[Job], None],
         on_error: Callable[[BaseException], None],
+        on_long_sleep: Callable[[], None] = lambda: None,
     ) -> None:
         self.cpu_fraction = 1.0
         self.probe_result: ProbeResult | None = None
         self.remaining_sleep_s = 0.0
-        self.on_long_sleep: Callable[[], None] = lambda: None  # runs on the event loop
+        self._on_long_sleep = on_long_sleep  # runs on the event loop
         self._unpaid_busy_s = 0.0  # of a sleep that an outdated job has interrupted
         self._backend = backend
         self._manifest = manifest
@@ -232,7 +233,7 @@ class Executor:
                 break
             self.remaining_sleep_s = remaining_s
             if slept_s:
-                self._loop.call_soon_threadsafe(self.on_long_sleep)
+                self._loop.call_soon_threadsafe(self._on_long_sleep)
             sleep(min(remaining_s, MAX_SLEEP_S))
             slept_s += MAX_SLEEP_S
         self.remaining_sleep_s = 0.0

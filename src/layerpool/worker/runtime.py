@@ -79,8 +79,13 @@ class WorkerRuntime:
         self.node = WorkerNode(
             endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
         )
-        self.executor = Executor(backend, manifest, self._finish_job, tasks.report_error)
-        self.executor.on_long_sleep = self.node.withdraw_outdated_jobs
+        self.executor = Executor(
+            backend,
+            manifest,
+            self._finish_job,
+            tasks.report_error,
+            self.node.withdraw_outdated_jobs,
+        )
         self.publisher = CachePublisher(self.node, endpoint.link)
         self._follower = CacheFollower(self.node, endpoint, tasks)
         self.files = WeightFiles(host, settings.data_directory / "layers", manifest)
@@ -92,11 +97,11 @@ class WorkerRuntime:
             endpoint,
             locate_weights,
             lambda layer: self._memory.has_memory_for(layer),
+            lambda: self._memory.is_release_pending(),
             self._report_changed_layers,
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
         self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes, host)
-        self.loader.is_release_pending = self._memory.is_release_pending
         self._host = host
         self._endpoint = endpoint
         self._backend = backend

@@ -83,10 +83,11 @@ class Worker:
         limits: WorkerLimits,
         host: Host | None = None,
         expected_model_digest: str = "",
+        on_pool_limits: Callable[[bytes], None] = lambda content: None,
     ) -> None:
         """`expected_model_digest` is from the `ModelChangedError` of the previous `Worker`."""
         self.name_conflict = asyncio.Event()  # another running process has these credentials
-        self.on_pool_limits: Callable[[bytes], None] = lambda content: None
+        self._on_pool_limits = on_pool_limits
         self._pool_limits: dict[str, StoredPoolLimits] = {}  # by coordinator name
         self._host = host or Host()
         self._settings = settings
@@ -209,7 +210,7 @@ class Worker:
             names = {connection.peer.name for connection in self._connections.values()}
             entries = self._pool_limits | {coordinator: limits}
             self._pool_limits = {name: entries[name] for name in entries if name in names}
-            self.on_pool_limits(
+            self._on_pool_limits(
                 max(self._pool_limits.values(), key=lambda entry: entry.revision).content
             )
 

@@ -46,6 +46,7 @@ class WeightLoader:
         endpoint: Endpoint,
         locate_weights: Callable[[int], Awaitable[WeightSources | None]],
         has_memory_for: Callable[[int], bool],
+        is_release_pending: Callable[[], bool],
         on_layer_loaded: Callable[[], None],
     ) -> None:
         self.weights: dict[int, ByteArray] = {}
@@ -54,13 +55,13 @@ class WeightLoader:
         self.scrubber = WeightScrubber(node, disk.files, lambda layer: self.weights.get(layer))
         self.is_prefetch_enabled = True
         self.is_paused = False
-        self.is_release_pending: Callable[[], bool] = lambda: False  # of memory for `downloads`
         self._node = node
         self._backend = backend
         self._disk = disk
         self._files = disk.files
         self._locate_weights = locate_weights
         self._has_memory_for = has_memory_for
+        self._is_release_pending = is_release_pending  # of memory for `downloads`
         self._on_layer_loaded = on_layer_loaded
         self._thread = create_thread_pool("weight-copier")
         self._read_event = asyncio.Event()
@@ -173,7 +174,7 @@ class WeightLoader:
         return self.downloads[layer], sink
 
     async def _wait_for_release(self) -> None:
-        while self.is_release_pending():
+        while self._is_release_pending():
             await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
 
     def _add_layer(self, layer: int, download: Download) -> None:
