@@ -9,11 +9,13 @@ CORE_COUNT := $(shell $(PYTHON) -c "import os; \
 	print(len(os.sched_getaffinity(0)) if hasattr(os, 'sched_getaffinity') else os.cpu_count())")
 # An end-to-end test starts about six processes, so each pytest worker gets four cores.
 TEST_WORKER_COUNT ?= $(shell $(PYTHON) -c "print(min(8, max(1, $(CORE_COUNT) // 4)))")
-# These tests run in virtual time or without I/O, so each needs one core, and no load disturbs it.
-SIMULATED_TESTS := tests/simulation tests/planner tests/scheduler tests/leader
 # Chromium aborts its requests when an address of the machine changes, as other tests make it do.
 BROWSER_TESTS := tests/dashboard
-PYTEST := $(BIN)/pytest --dist worksteal -ra
+PYTEST := $(BIN)/pytest -ra
+# The workers take one test at a time, in the order of tests/tiers.py.
+ORDERED_PYTEST := $(PYTEST) --dist load --maxschedchunk 1
+# Tests start thousands of Python processes, and bytecode halves the time of each start.
+COMPILE_BYTECODE := $(BIN)/python -m compileall -qq -j 0
 
 # `test,clients` adds the tests of third-party clients and of the dashboard in a browser.
 # It needs Node.js and npm.
@@ -31,26 +33,29 @@ LITELLM_VERSION := 1.116.2
 LITELLM_REQUIREMENTS := tests/gateway/litellm_requirements.txt
 LITELLM_STAMP := .tools/litellm/.installed
 
-.PHONY: install demo test test-simulated test-processes test-browser lint constraints
+.PHONY: install demo test test-unit test-simulated test-multiprocess test-browser lint constraints
 
 install: .venv/.installed
 
 demo: .venv/.installed
 	$(BIN)/layerpool demo
 
-test: test-simulated test-processes $(if $(findstring clients,$(TEST_EXTRAS)),test-browser)
+test: test-unit test-simulated test-multiprocess $(if $(findstring clients,$(TEST_EXTRAS)),test-browser)
+
+test-unit: $(TEST_STAMP)
+	$(PYTEST) --dist worksteal --numprocesses $(CORE_COUNT) -m unit $(PYTEST_ARGUMENTS)
 
 test-simulated: $(TEST_STAMP)
-	$(PYTEST) --numprocesses $(CORE_COUNT) $(SIMULATED_TESTS) $(PYTEST_ARGUMENTS)
+	$(ORDERED_PYTEST) --numprocesses $(CORE_COUNT) -m simulated $(PYTEST_ARGUMENTS)
 
-test-processes: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP) $(LITELLM_STAMP))
+test-multiprocess: $(TEST_STAMP) $(if $(findstring clients,$(TEST_EXTRAS)),$(NODE_STAMP) $(LITELLM_STAMP))
 	scripts/install-etcd.sh
-	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS) \
-		$(addprefix --ignore=,$(SIMULATED_TESTS) $(BROWSER_TESTS))
+	$(ORDERED_PYTEST) --numprocesses $(TEST_WORKER_COUNT) -m multiprocess \
+		--ignore=$(BROWSER_TESTS) $(PYTEST_ARGUMENTS)
 
 test-browser: $(TEST_STAMP)
 	scripts/install-etcd.sh
-	$(PYTEST) --numprocesses $(TEST_WORKER_COUNT) $(BROWSER_TESTS) $(PYTEST_ARGUMENTS)
+	$(PYTEST) --dist worksteal --numprocesses $(TEST_WORKER_COUNT) $(BROWSER_TESTS) $(PYTEST_ARGUMENTS)
 
 lint: $(TEST_STAMP)
 	$(BIN)/ruff check .
@@ -78,6 +83,7 @@ $(BIN)/python:
 $(TEST_STAMP): $(BUILD_INPUTS) | $(BIN)/python
 	@echo "Installing layerpool and its test dependencies into .venv"
 	@$(PIP_INSTALL) --editable '.[$(TEST_EXTRAS)]'
+	@$(COMPILE_BYTECODE) .venv/lib src || true # a dependency may ship a file with invalid syntax
 	@touch .venv/.installed $@
 
 $(NODE_STAMP):
@@ -91,4 +97,5 @@ $(LITELLM_STAMP): $(LITELLM_REQUIREMENTS) | $(BIN)/python
 	@echo "Installing LiteLLM into $(@D)"
 	@$(BIN)/python -m venv --clear $(@D)
 	@$(@D)/bin/python -m pip install --quiet --no-compile --no-deps --requirement $<
+	@$(COMPILE_BYTECODE) $(@D)/lib || true
 	@touch $@

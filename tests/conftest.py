@@ -11,6 +11,7 @@ from layerpool.testbed.hosts.pool import LocalPool
 from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
+from tests.tiers import forbid_child_processes, pytest_collection_modifyitems  # noqa: F401
 
 TINY_MODEL = ModelTable(
     layer_count=8,

@@ -4,8 +4,12 @@ import signal
 import subprocess
 import sys
 
+import pytest
+
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.test_third_party_clients import run_node_script
+
+pytestmark = pytest.mark.multiprocess
 
 
 def parse_results(text):

@@ -14,6 +14,8 @@ from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
 from tests.coordinator.command_pool import CommandPool
 
+pytestmark = pytest.mark.multiprocess
+
 FAIL_FIRST_ACCESS_WRITE = """
 import errno
 from layerpool.cli.main import main

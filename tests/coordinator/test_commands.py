@@ -24,6 +24,8 @@ from layerpool.security.authority import create_pool_authority
 from layerpool.security.enrollment import load_or_enroll
 from tests.coordinator.cluster import find_free_ports, wait_until
 
+pytestmark = pytest.mark.multiprocess
+
 COMMAND = (sys.executable, "-m", "layerpool")
 
 

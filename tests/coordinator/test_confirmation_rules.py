@@ -12,6 +12,8 @@ from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from layerpool.store.sqlite import SqliteStore
 from tests.coordinator.witnessed_pool import OUTDATED_TEXT, UNCONFIRMED_TEXT, WitnessedPool
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.fixture
 def pool(tmp_path):

@@ -13,6 +13,8 @@ from layerpool.security.credentials import issue_credentials
 from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX
 from tests.coordinator.command_pool import CommandPool
 
+pytestmark = pytest.mark.multiprocess
+
 TRACE_MARKERS = ("Traceback", "goroutine", ".go:", "stacktrace")
 CHANGE_ADDRESS_WITHOUT_DISK = """
 import asyncio, os

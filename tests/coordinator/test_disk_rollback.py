@@ -7,6 +7,8 @@ import pytest
 
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.fixture
 def pool(tmp_path):

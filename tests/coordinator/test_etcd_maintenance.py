@@ -25,6 +25,8 @@ from tests.coordinator.cluster import TIMEOUT_S, wait_until
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.local_node import LocalNode, list_files_containing
 
+pytestmark = pytest.mark.multiprocess
+
 QUOTA_MB = 20
 KEYS = [f"large/{index}" for index in range(QUOTA_MB + 4)]
 VALUE = bytes(10**6)

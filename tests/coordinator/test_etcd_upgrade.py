@@ -18,6 +18,8 @@ from layerpool.store.etcd_log import LogPosition
 from tests.coordinator.cluster import RecordingWriter
 from tests.coordinator.test_etcd_version import write_script
 
+pytestmark = pytest.mark.multiprocess
+
 NEWER_BINARY = os.environ.get("LAYERPOOL_TEST_NEWER_ETCD")
 
 

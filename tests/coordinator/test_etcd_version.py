@@ -12,6 +12,8 @@ from layerpool.errors import LayerpoolError
 from layerpool.security.authority import create_pool_authority
 from layerpool.settings import Address
 
+pytestmark = pytest.mark.multiprocess
+
 INSTALLER_PATH = Path(__file__).parents[2] / "scripts" / "install-etcd.sh"
 SUPPORTED_VERSIONS = ["3.4.17", "3.4.23", "3.5.3", "3.5.16", "3.5.21-rc.0"]
 REFUSED_VERSIONS = ["3.3.25", "3.4.9", "3.4.16", "3.5.0", "3.5.2", "3.6.4", "3.10.20", "4.5.20"]

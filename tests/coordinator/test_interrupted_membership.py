@@ -6,6 +6,8 @@ import pytest
 
 from tests.coordinator.cluster import wait_until
 
+pytestmark = pytest.mark.long_running
+
 
 @pytest.mark.parametrize("procedure", ["join", "rejoin", "recovery"])
 async def test_kill_after_each_step_loses_no_write(cluster, procedure):

@@ -18,6 +18,8 @@ from layerpool.errors import LayerpoolError
 from tests.coordinator.cluster import wait_until
 from tests.coordinator.local_node import PROMPT, LocalNode, list_files_containing
 
+pytestmark = [pytest.mark.long_running, pytest.mark.multiprocess]
+
 
 @pytest.fixture
 def local(tmp_path):

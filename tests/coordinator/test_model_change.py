@@ -11,6 +11,8 @@ from layerpool.errors import LayerpoolError
 from layerpool.models.reference import verify_streams
 from tests.coordinator.command_pool import CommandPool, read_events, read_token_ids
 
+pytestmark = pytest.mark.multiprocess
+
 REQUEST = {"prompt": [5, 6, 7], "seed": 1, "max_tokens": 20, "temperature": 1.0, "ignore_eos": True}
 BODY = REQUEST | {"model": "default", "stream": True, "return_token_ids": True}
 

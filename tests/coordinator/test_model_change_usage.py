@@ -3,9 +3,13 @@
 import itertools
 import time
 
+import pytest
+
 from tests.coordinator.command_pool import CommandPool, read_events
 from tests.coordinator.test_model_change import BODY, check_served_model, create_model
 from tests.coordinator.test_model_fence import start_first_nodes
+
+pytestmark = pytest.mark.multiprocess
 
 SENT_TOKEN_COUNT = 50
 USAGE_TIMEOUT_S = 5

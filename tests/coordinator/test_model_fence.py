@@ -11,6 +11,8 @@ from tests.coordinator import delayed_coordinator
 from tests.coordinator.command_pool import COMMAND, CommandPool, read_events, read_token_ids
 from tests.coordinator.test_model_change import BODY, REQUEST, check_served_model, create_model
 
+pytestmark = pytest.mark.multiprocess
+
 STALE_DURATION_S = 4  # a lease, a peer connection and a resubmission take under 1 s together
 
 

@@ -22,6 +22,7 @@ from tests.models.llama.test_gguf import SETTINGS, write_gguf
 CHAT = {"messages": [{"role": "user", "content": "Hi"}], "seed": 1, "max_tokens": 12}
 
 
+@pytest.mark.multiprocess
 def test_coordinator_serves_the_tokenizer_files_that_it_started_with(tmp_path):
     with CommandPool(tmp_path) as pool:
         model_path = create_model(pool, "model", 2)
@@ -40,6 +41,7 @@ def test_coordinator_serves_the_tokenizer_files_that_it_started_with(tmp_path):
                 assert read_token_ids(response) == token_ids
 
 
+@pytest.mark.multiprocess
 def test_change_model_refuses_a_model_without_a_usable_tokenizer(tmp_path):
     with CommandPool(tmp_path) as pool:
         first, second = create_model(pool, "first", 2), create_model(pool, "second", 3)
@@ -107,6 +109,7 @@ def test_gguf_file_that_an_older_one_replaces_is_imported_again(tmp_path):
     assert open_or_import_model(source, tmp_path / "data").manifest.max_context_tokens == 1024
 
 
+@pytest.mark.multiprocess
 @pytest.mark.parametrize("is_joining", [False, True])
 def test_new_import_serves_a_pool_that_ignored_the_config(tmp_path, monkeypatch, is_joining):
     with monkeypatch.context() as patch:
@@ -127,6 +130,7 @@ def test_new_import_serves_a_pool_that_ignored_the_config(tmp_path, monkeypatch,
         assert answer["usage"]["prompt_tokens"] == len(previous.tokenizer.encode(body["prompt"]))
 
 
+@pytest.mark.multiprocess
 def test_import_that_ignored_the_config_does_not_block_a_model_change(tmp_path, monkeypatch):
     import_model(tmp_path, "byte_fallback", LLAMA_CLASS)
     source = tmp_path / "checkpoint"
@@ -151,6 +155,7 @@ def test_import_that_ignored_the_config_does_not_block_a_model_change(tmp_path, 
     assert token_count != len(previous.tokenizer.encode(body["prompt"]))
 
 
+@pytest.mark.multiprocess
 def test_restored_pool_imports_a_checkpoint_that_new_pools_refuse(tmp_path, monkeypatch):
     config = {"added_tokens_decoder": {"399": {"content": "<reserved>", "special": True}}}
     source, directory = tmp_path / "checkpoint", tmp_path / "c0"

@@ -181,6 +181,7 @@ def test_deleted_layer_files_are_imported_again(checkpoint_path, damage):
     model.check_layer_files(reads_content=True)
 
 
+@pytest.mark.multiprocess
 def test_layer_files_that_are_deleted_while_serving_are_named(tmp_path, checkpoint_path):
     with CommandPool(tmp_path) as pool:
         pool.start_coordinator(0, checkpoint_path)

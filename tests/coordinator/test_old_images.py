@@ -10,6 +10,8 @@ from layerpool.coordinator.storage.store_guard import MIN_RAISE_INTERVAL_S
 from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from tests.coordinator.witnessed_pool import OUTDATED_TEXT, UNCONFIRMED_TEXT, WitnessedPool
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.fixture
 def pool(tmp_path):

@@ -6,6 +6,8 @@ from layerpool.coordinator.administration.ownership import inherit_directory_own
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.test_model_change import create_model
 
+pytestmark = pytest.mark.multiprocess
+
 ACCOUNT_ID = 54321
 
 

@@ -13,6 +13,8 @@ from layerpool.cli.access import find_pool
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.test_model_change import create_model
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.mark.skipif(not os.path.exists("/dev/full"), reason="needs /dev/full")
 def test_coordinator_serves_although_standard_output_fails(tmp_path):

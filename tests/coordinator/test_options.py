@@ -5,6 +5,8 @@ import sys
 
 import pytest
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.mark.parametrize(
     ("options", "cause"),

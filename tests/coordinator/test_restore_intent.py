@@ -9,6 +9,8 @@ from tests.coordinator.command_pool import COMMAND
 from tests.coordinator.test_model_change import check_served_model, create_model
 from tests.coordinator.witnessed_pool import OUTDATED_TEXT, UNCONFIRMED_TEXT, WitnessedPool
 
+pytestmark = pytest.mark.multiprocess
+
 RUN_WITH_CLOCK_AHEAD = (
     "import time; get_time = time.time; time.time = lambda: get_time() + 1e9; "
     "from layerpool.cli.main import main; main()"

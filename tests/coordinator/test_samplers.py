@@ -18,6 +18,8 @@ from layerpool.transport.tasks import TaskSet
 from tests.gateway.fakes import wait_until
 from tests.scheduler.pipeline import create_request
 
+pytestmark = pytest.mark.multiprocess
+
 OPTIONS = SamplingOptions(frequency_penalty=0.5, grammar="start: /[a-z]+/")
 
 

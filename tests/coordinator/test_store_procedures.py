@@ -76,6 +76,7 @@ async def replace_with_backup(local, backup_path):
     await restore_backup(backup_path, local.directory)
 
 
+@pytest.mark.multiprocess
 async def test_sqlite_store_is_kept_until_etcd_survives_a_restart(local, monkeypatch):
     has_store_by_write = []
 
@@ -276,6 +277,7 @@ async def test_backup_detects_damage_since_the_start(local, tmp_path):
     assert list_files_containing(tmp_path, PROMPT) == ["store.sqlite"]
 
 
+@pytest.mark.multiprocess
 async def test_killed_backup_command_ends_the_copy(local, tmp_path, monkeypatch):
     has_started = asyncio.Event()
 

@@ -2,12 +2,16 @@
 
 import itertools
 
+import pytest
+
 from layerpool.coordinator.state import SQLITE_FILE_NAME
 from layerpool.gateway.requests.unstored_grants import UNSTORED_GRANTS_FILE_NAME
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from tests.coordinator.command_pool import CommandPool, read_events
 from tests.coordinator.test_model_change import BODY, create_model
 from tests.coordinator.test_model_fence import start_first_nodes
+
+pytestmark = pytest.mark.multiprocess
 
 TOKEN_COUNT = 4 * GRANT_TOKEN_COUNT
 

@@ -6,6 +6,8 @@ import pytest
 
 from layerpool.desktop.overrides import Overrides, read_overrides
 
+pytestmark = pytest.mark.multiprocess
+
 
 def run_python(*arguments):
     command = [sys.executable, *map(str, arguments)]

@@ -68,6 +68,7 @@ async def test_coordinator_without_a_quorum_erases_no_address(tmp_path):
     assert await read_saved_addresses(tmp_path) == ADDRESSES
 
 
+@pytest.mark.multiprocess
 def test_worker_without_an_address_exits_with_the_remedy(tmp_path):
     issue_credentials(tmp_path, create_pool_authority(), create_identity("desk", "worker", "0a1b"))
     (tmp_path / ADDRESS_FILE_NAME).write_bytes(bytes(20))

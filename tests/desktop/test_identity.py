@@ -31,6 +31,7 @@ def test_any_host_name_gives_a_valid_name_with_a_suffix(monkeypatch, host_name, 
     assert name.isascii()
 
 
+@pytest.mark.multiprocess
 def test_hosts_of_one_name_join_and_keep_their_names_after_a_rename(tmp_path, tiny_model_path):
     def start_coordinator(index, host_name, *options):
         port = pool.get_port(index)
@@ -67,6 +68,7 @@ def test_hosts_of_one_name_join_and_keep_their_names_after_a_rename(tmp_path, ti
         wait_for_expected_names(["desk", "desk-2"])
 
 
+@pytest.mark.multiprocess
 def test_cloned_disks_enroll_under_their_own_names_or_name_the_remedy(tmp_path, tiny_model_path):
     def start_worker(name, *options):
         pool.start_worker(name, *options, environment={"TEST_HOST_NAME": name})

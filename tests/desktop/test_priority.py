@@ -24,7 +24,10 @@ print(os.getpid(), flush=True)
 time.sleep(120)
 """
 
-pytestmark = pytest.mark.skipif(not AUTOGROUP_PATH.exists(), reason="needs Linux autogroups")
+pytestmark = [
+    pytest.mark.multiprocess,
+    pytest.mark.skipif(not AUTOGROUP_PATH.exists(), reason="needs Linux autogroups"),
+]
 
 
 @contextlib.contextmanager

@@ -11,6 +11,8 @@ import pytest
 
 from tests.coordinator.test_etcd_version import write_script
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.fixture
 def print_service(tmp_path):

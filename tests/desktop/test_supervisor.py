@@ -77,6 +77,7 @@ def install_fake_inhibitor(directory, monkeypatch, script):
     monkeypatch.setenv("PATH", f"{directory}{os.pathsep}{os.environ['PATH']}")
 
 
+@pytest.mark.multiprocess
 def test_inhibitor_runs_only_while_active(tmp_path, monkeypatch):
     pid_path = tmp_path / "pid"
     install_fake_inhibitor(tmp_path, monkeypatch, f"echo $$ >> {pid_path}; exec cat")
@@ -90,6 +91,7 @@ def test_inhibitor_runs_only_while_active(tmp_path, monkeypatch):
         os.kill(pid, 0)
 
 
+@pytest.mark.multiprocess
 @pytest.mark.skipif(sys.platform != "linux", reason="needs polkit's action names")
 def test_inhibitor_requests_only_what_the_units_polkit_rule_allows(tmp_path, monkeypatch):
     output_path = tmp_path / "arguments"
@@ -102,6 +104,7 @@ def test_inhibitor_requests_only_what_the_units_polkit_rule_allows(tmp_path, mon
     assert output_path.read_text() == "--what=sleep\n"
 
 
+@pytest.mark.multiprocess
 def test_refused_inhibitor_is_reported_and_not_restarted(tmp_path, monkeypatch, caplog):
     install_fake_inhibitor(tmp_path, monkeypatch, f"echo run >> {tmp_path}/runs; exit 1")
     inhibitor = SleepInhibitor()

@@ -55,6 +55,7 @@ def test_idle_time_of_macos_is_in_nanoseconds():
     assert parse_ioreg_idle_time_s('  {\n    "HIDIdleTime" = 2500000000\n  }') == 2.5
 
 
+@pytest.mark.multiprocess
 @needs_linux
 def test_unknown_idle_state_pauses_only_a_worker_that_has_the_setting(
     tmp_path, monkeypatch, caplog

@@ -24,6 +24,8 @@ from tests.models.llama.checkpoints import (
     write_checkpoint,
 )
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.fixture
 def checkpoint(tmp_path):

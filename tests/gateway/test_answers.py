@@ -18,6 +18,8 @@ from tests.gateway.fakes import END_TOKEN_ID, FakeModel, get_expected_text, wait
 from tests.gateway.stored_requests import wait_for_stored_tokens
 from tests.models.tokenizer_files import CHATML, create_document, write_tokenizer
 
+pytestmark = pytest.mark.multiprocess
+
 MESSAGES = [{"role": "user", "content": "hi"}]
 PATHS = {"prompt": "completions", "messages": "chat/completions", "input": "responses"}
 FUNCTION = {"name": "add", "parameters": {"type": "object"}}

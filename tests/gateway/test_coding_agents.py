@@ -7,6 +7,8 @@ import pytest
 from tests.gateway.events import read_events, read_json
 from tests.gateway.test_answers import decode_prompt, post_body, start_scripted  # noqa: F401
 
+pytestmark = pytest.mark.multiprocess
+
 
 def create_function(name, **properties):
     schema = {"type": "object", "properties": properties, "additionalProperties": False}

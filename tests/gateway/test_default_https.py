@@ -21,7 +21,10 @@ LAN_HOST = get_default_host()
 COMMAND = (sys.executable, "-m", "layerpool")
 OPENAI_SCRIPT = "import openai; print(openai.OpenAI().models.list().data[0].owned_by)"
 
-pytestmark = pytest.mark.skipif(is_loopback(LAN_HOST), reason="this machine has no LAN address")
+pytestmark = [
+    pytest.mark.multiprocess,
+    pytest.mark.skipif(is_loopback(LAN_HOST), reason="this machine has no LAN address"),
+]
 
 
 def run_coordinator(directory, model_path, *options):

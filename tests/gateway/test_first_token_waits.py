@@ -1,7 +1,11 @@
 from types import SimpleNamespace
 
+import pytest
+
 from layerpool.gateway.first_token_waits import FirstTokenWaits
 from layerpool.protocol.status import FirstTokenWait
+
+pytestmark = pytest.mark.unit
 
 
 def test_only_interactive_requests_without_a_token_wait(monkeypatch):

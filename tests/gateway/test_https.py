@@ -20,6 +20,8 @@ from layerpool.models.reference import generate_reference
 from layerpool.models.synthetic import SyntheticConfig, create_model
 from tests.coordinator.cluster import TIMEOUT_S, find_free_ports, wait_until
 
+pytestmark = pytest.mark.multiprocess
+
 COMMAND = (sys.executable, "-m", "layerpool")
 REQUEST = {"prompt": "Hello", "seed": 3, "temperature": 1.0, "max_tokens": 8000, "ignore_eos": True}
 RESUMED_TOKEN_COUNT = 100

@@ -16,6 +16,8 @@ from tests.gateway.litellm_process import (
 from tests.gateway.test_answers import post_body
 from tests.gateway.test_third_party_clients import MESSAGES
 
+pytestmark = pytest.mark.multiprocess
+
 TOKEN_COUNT = 500
 CHAT_CALL = {"function_name": "completion", "messages": MESSAGES, "max_tokens": TOKEN_COUNT}
 CALLS = {  # LiteLLM streams a response only if a router has registered its model

@@ -10,6 +10,8 @@ from layerpool.protocol.status import PipelineLoad
 from tests.gateway.events import read_json
 from tests.scheduler.pipeline import MANIFEST, create_request
 
+pytestmark = pytest.mark.unit
+
 
 def ignore_message(message):
     pass

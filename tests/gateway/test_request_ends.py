@@ -104,6 +104,7 @@ async def test_client_that_does_not_read_its_answer_is_disconnected(
     assert received_bytes < 20_000_000
 
 
+@pytest.mark.multiprocess
 async def test_node_client_with_a_constructor_timeout_gets_a_longer_answer(gateway, api_key):
     gateway.backend.script, gateway.backend.token_limit = "ok", 1
     arguments = "openai_timeout.cjs", f"{gateway.url}/v1", api_key, "4000"

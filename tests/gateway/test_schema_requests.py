@@ -11,6 +11,8 @@ from tests.gateway.events import read_json
 from tests.gateway.test_answers import FUNCTION, MESSAGES, decode_prompt, post_body
 from tests.models.test_answer_formats import CALL_TEMPLATES, JSON_OBJECT
 
+pytestmark = pytest.mark.multiprocess
+
 start_scripted = test_answers.start_scripted
 
 LONG_DECIMAL = "999999999999999.9999"

@@ -42,6 +42,7 @@ async def check_requests(start_gateway, store, prompt_token_counts):
     await second.stop()
 
 
+@pytest.mark.multiprocess
 async def test_etcd_with_default_limits(etcd_store, start_gateway):
     """The first prompt exceeds gRPC's limit, and the second one etcd's."""
     await check_requests(start_gateway, etcd_store, [2_200_000, 1_600_000, *[1] * 300])

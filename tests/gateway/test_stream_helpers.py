@@ -42,6 +42,7 @@ async def test_chat_helper_equals_the_completion(gateway, api_key, choice_count)
         assert summarize_choices(await task) == summarize_choices(expected)
 
 
+@pytest.mark.multiprocess
 async def test_chat_helper_for_node_equals_the_completion(gateway, api_key):
     gateway.backend.script = "abc"
     arguments = f"{gateway.url}/v1", api_key, json.dumps(OPTIONS | {"n": 3})

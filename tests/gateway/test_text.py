@@ -8,6 +8,8 @@ from hypothesis import strategies as st
 from layerpool.gateway.openai.text import OutputDecoder
 from tests.models.tokenizer_files import FAMILIES, SPECIAL_TOKENS, create_document, write_tokenizer
 
+pytestmark = pytest.mark.unit
+
 texts = st.text("abc", min_size=1, max_size=4)
 END_TOKEN_ID = SPECIAL_TOKENS.index("</s>")
 START_TOKEN_ID = SPECIAL_TOKENS.index("<|im_start|>")

@@ -13,6 +13,8 @@ import pytest
 from tests.gateway.fakes import wait_until
 from tests.gateway.litellm_process import call_litellm
 
+pytestmark = pytest.mark.multiprocess
+
 ANSWER = "né 日本 🙂"
 MESSAGES = [{"role": "user", "content": "hi"}]
 

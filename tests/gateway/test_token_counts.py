@@ -19,6 +19,8 @@ from tests.gateway.test_answers import (
     start_scripted,  # noqa: F401
 )
 
+pytestmark = pytest.mark.multiprocess
+
 TOOLS = [{"type": "function", **FUNCTION}]
 BODIES = {
     "tokenize": {"prompt": "a"},

@@ -88,6 +88,7 @@ async def test_worker_named_like_a_host_cannot_serve_https(start_gateway, tmp_pa
             await session.get(f"https://localhost:{gateway.port}/health", ssl=context)
 
 
+@pytest.mark.multiprocess
 @pytest.mark.skipif(not shutil.which("openssl"), reason="openssl is not installed")
 async def test_strict_verification_error_has_a_working_remedy(start_gateway, api_key, tmp_path):
     async def connect_with_authority(authority_command):

@@ -13,6 +13,8 @@ from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from layerpool.security.key_digests import get_key_id
 from tests.coordinator.command_pool import TIMEOUT_S, CommandPool, read_events
 
+pytestmark = pytest.mark.multiprocess
+
 COORDINATOR_COUNT, STREAM_COUNT, MAX_TOKENS, ANSWER_TOKENS = 3, 6, 2000, 5
 BODY = {"prompt": [300, 301], "ignore_eos": True}
 

@@ -20,6 +20,8 @@ from layerpool.history.tables import apply_changes, read_changes, read_sequences
 from tests.gateway.conftest import admin_key, admin_session, start_gateway, store  # noqa: F401
 from tests.history.recordings import Recording
 
+pytestmark = pytest.mark.simulated
+
 SECOND_COUNT = 3000
 
 

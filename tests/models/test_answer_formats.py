@@ -20,6 +20,8 @@ from layerpool.models.sampling_fields import SamplingFields
 from layerpool.models.sequence_sampler import SequenceSampler
 from tests.models.tokenizer_files import SPECIAL_TOKENS, create_document, write_tokenizer
 
+pytestmark = pytest.mark.multiprocess
+
 END_TOKEN_ID = SPECIAL_TOKENS.index("</s>")
 MARKERS = ["<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[ARGS]", "[CALL_ID]", "<|python_tag|>"]
 MARKERS += ["<think>", "</think>"]

@@ -19,6 +19,8 @@ from tests.models.test_answer_formats import (
     create_format,
 )
 
+pytestmark = pytest.mark.multiprocess
+
 REQUIRED_TOOLS = TOOLS | {"tool_choice": "required"}
 
 

@@ -9,6 +9,8 @@ import pytest
 from layerpool.models.files import ModelError, read_manifest, write_manifest
 from layerpool.worker.host import Host
 
+pytestmark = pytest.mark.simulated
+
 RELEASE_PATHS = sorted(Path(__file__).with_name("manifests").glob("*.json"))
 NEWEST_PATHS = [path for path in RELEASE_PATHS if path.name.startswith("0.4.0")]
 # These determine no token. A wrong `known_answer` fails each worker's test.

@@ -58,6 +58,7 @@ def test_end_token_ends_a_stream_unless_ignored(model_path):
     assert verify_streams(model_path, streams, 1) == [None, len(ended)]
 
 
+@pytest.mark.multiprocess
 @pytest.mark.parametrize("process_count", [1, 2])
 def test_verification_finds_the_first_wrong_token(model_path, outputs, monkeypatch, process_count):
     monkeypatch.setattr(reference, "_TOKEN_LAYERS_PER_PROCESS", 1)

@@ -18,6 +18,8 @@ from layerpool.models.sampling_fields import FieldError, SamplingFields
 from layerpool.models.sequence_sampler import SequenceSampler
 from tests.models.tokenizer_files import FAMILIES, SPECIAL_TOKENS, create_document, write_tokenizer
 
+pytestmark = pytest.mark.multiprocess
+
 END_TOKEN_ID = SPECIAL_TOKENS.index("</s>")
 SCHEMA = {
     "type": "object",

@@ -10,6 +10,8 @@ from layerpool.planner.estimation.state import decode_state, encode_state
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 from tests.planner.pools import create_manifest
 
+pytestmark = pytest.mark.unit
+
 COST = LayerCost(1.5e-3, 9e-5, 1.5e-8)
 LAYER_S = COST.predict_duration_s(32, 22_400)
 NODES = ("a", "b", "c", "d")

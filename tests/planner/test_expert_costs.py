@@ -7,6 +7,8 @@ from layerpool.planner.estimation.speeds import Estimator
 from layerpool.protocol.measurements import LayerCost, ProbeResult, StageSample
 from tests.planner.pools import create_manifest
 
+pytestmark = pytest.mark.unit
+
 COST = LayerCost(2e-3, 4e-4, 0.0, 0.06, 8 / 128)
 
 

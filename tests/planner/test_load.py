@@ -10,6 +10,8 @@ from layerpool.planner.interface import CacheDemand, NodeView, PipelineView
 from layerpool.planner.parameters import PlannerParameters
 from tests.planner.pools import replace_demand
 
+pytestmark = pytest.mark.unit
+
 
 def test_first_measurements_replace_the_nominal_context_length():
     estimator = LoadEstimator(PlannerParameters())

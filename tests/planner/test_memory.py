@@ -1,8 +1,12 @@
+import pytest
+
 from layerpool.planner.interface import CacheDemand, NodeView, PipelineView
 from layerpool.planner.memory import CacheReserve, limit_token_count
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.plans import Stage
 from tests.planner.pools import WEIGHT_BYTES, create_manifest
+
+pytestmark = pytest.mark.unit
 
 
 def test_reserve_grows_for_a_prompt_slightly_above_the_running_capacity():

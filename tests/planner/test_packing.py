@@ -15,6 +15,8 @@ from layerpool.planner.packing import (
 from tests.planner.exhaustive import can_pack_exhaustively
 from tests.planner.pools import create_manifest
 
+pytestmark = pytest.mark.unit
+
 TOKEN_COUNT = 8
 
 

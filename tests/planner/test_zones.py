@@ -21,6 +21,8 @@ from tests.planner.test_pool import (
     select_nodes,
 )
 
+pytestmark = pytest.mark.unit
+
 FLOORS = tomllib.loads(COMPANY_PATH.with_name("company-floors.toml").read_text())
 FLOOR_NODES = {
     name: PoolNodeView(

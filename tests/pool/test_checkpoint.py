@@ -42,7 +42,7 @@ SAMPLING_SETTINGS = [
 ]
 PROMPTS = ["Once upon a time", "def parse_header(line):", "The three laws of motion are", "Dear"]
 
-pytestmark = pytest.mark.timeout(900)
+pytestmark = [pytest.mark.long_running, pytest.mark.timeout(900)]
 
 
 def run_command(*arguments, input_text="", directory=None):

@@ -55,6 +55,7 @@ def test_streams_stay_exact_and_a_second_fault_excludes_the_worker(start_pool):
     assert "desk-0 has faulty memory" in pool.get_status().outage.message
 
 
+@pytest.mark.long_running
 @pytest.mark.timeout(1800)  # the reference recomputes thousands of speculated tokens
 def test_checkpoint_streams_stay_exact_through_faults_and_the_exclusion(start_pool, model):
     pool = start_pool([WorkerSpec(f"desk-{index}", MEMORY_BYTES) for index in range(2)], model.path)

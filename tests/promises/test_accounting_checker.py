@@ -12,6 +12,8 @@ from tests.promises.history import (
     Window,
 )
 
+pytestmark = pytest.mark.unit
+
 
 def create_stream(token_count, ending, url="a", sent_s=100.0):
     """Its prompt has 2 tokens, and its `max_tokens` is 10."""

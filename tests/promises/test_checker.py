@@ -24,6 +24,8 @@ from tests.promises.history import (
     Window,
 )
 
+pytestmark = pytest.mark.unit
+
 BODY = {"prompt": [11, 12, 13], "max_tokens": 6, "seed": 5, "ignore_eos": True}
 STAGES = [("a", 0, 4), ("b", 4, 8)]
 

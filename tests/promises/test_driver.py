@@ -7,6 +7,8 @@ import pytest
 from tests.promises import driver
 from tests.promises.history import Chunk, Exchange, History, Request
 
+pytestmark = pytest.mark.unit
+
 URL = "http://coordinator"
 
 

@@ -3,6 +3,8 @@ import pytest
 from tests.promises.feature_checker import check_feature_history
 from tests.promises.history import Chunk, Exchange, History, Request
 
+pytestmark = pytest.mark.unit
+
 PROMPT = list(range(10, 80))  # two whole blocks
 
 

@@ -1,6 +1,10 @@
 import json
 
+import pytest
+
 from tests.promises.__main__ import main
+
+pytestmark = pytest.mark.long_running
 
 KINDS = ["kill_owner_empty", "freeze_owner", "kill_leader_keep", "corrupt_weights"]
 

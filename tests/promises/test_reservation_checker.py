@@ -4,6 +4,8 @@ from msgspec.structs import replace
 from tests.promises.history import Chunk, Exchange, LimitedKey, Request
 from tests.promises.reservation_checker import list_answer_problems, list_usage_problems
 
+pytestmark = pytest.mark.unit
+
 BODY = {"prompt": [1, 2], "max_tokens": 1}
 DONE = Exchange("", 0, status=200, chunks=[Chunk(0, 7, "", "length", 0)], ending="done")
 REFUSED = Exchange("", 0, status=200, ending="error", error_code="daily_tokens_reserved")

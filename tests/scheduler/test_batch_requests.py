@@ -6,6 +6,8 @@ from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
 
+pytestmark = pytest.mark.simulated
+
 COST = LayerCost(0.1, 0.004, 0.0)
 DURATION_S = 120
 

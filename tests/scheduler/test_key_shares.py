@@ -9,6 +9,8 @@ from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler import admission
 from tests.scheduler.pipeline import Pipeline, change_capacity, create_request, start_streams
 
+pytestmark = pytest.mark.simulated
+
 MAX_START_DELAY_S = 5.0
 
 

@@ -1,6 +1,10 @@
 import random
 
+import pytest
+
 from tests.scheduler.pipeline import Pipeline
+
+pytestmark = pytest.mark.simulated
 
 CLIENT_COUNT = 60
 

@@ -13,6 +13,8 @@ from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
 from tests.scheduler import pipeline as pipeline_module
 from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
 
+pytestmark = pytest.mark.simulated
+
 
 def create_single_stage_pipeline():
     pipeline = Pipeline()

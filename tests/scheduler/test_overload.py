@@ -7,6 +7,8 @@ import pytest
 from tests.scheduler import pipeline as pipeline_module
 from tests.scheduler.pipeline import Pipeline, start_streams
 
+pytestmark = pytest.mark.simulated
+
 RECOVERY_TIMEOUT_S = 60.0
 
 

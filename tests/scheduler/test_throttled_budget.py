@@ -1,11 +1,15 @@
 """Each microbatch costs a throttled node CPU quota, so more of them do not shorten its gap."""
 
+import pytest
+
 from layerpool.planner.interface import Routes
 from layerpool.protocol.measurements import ProbeResult
 from layerpool.protocol.plans import create_stages
 from layerpool.scheduler.budget import BudgetPolicy
 from layerpool.scheduler.demand import Demand, TierDemand
 from tests.planner.pools import Pool
+
+pytestmark = pytest.mark.simulated
 
 # The owners in a pool of six full nodes, before and after node-00 gives three layers away.
 SIX_STAGES, EIGHT_STAGES = "0000001223333345555", "5530001223333345555"

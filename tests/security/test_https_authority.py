@@ -165,6 +165,7 @@ async def test_authority_follows_the_names_of_other_coordinators(tmp_path):
     assert not is_verified(port.settings.context, expected_pem, "second")
 
 
+@pytest.mark.multiprocess
 @pytest.mark.skipif(not UV, reason="uv, a rustls client, is not installed")
 @pytest.mark.parametrize("host", ["localhost", "127.0.0.1"])
 @pytest.mark.parametrize("name", ["other", "www.desk"])

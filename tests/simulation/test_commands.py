@@ -74,6 +74,7 @@ def read_lines(path):
     return [json.loads(line) for line in path.read_text().splitlines()]
 
 
+@pytest.mark.multiprocess
 def test_every_action_runs_and_a_seed_gives_the_same_bytes(tmp_path):
     path, first, second = tmp_path / "scenario.toml", tmp_path / "first", tmp_path / "second"
     path.write_text(EVENTS + POOL)
@@ -93,6 +94,7 @@ def test_every_action_runs_and_a_seed_gives_the_same_bytes(tmp_path):
     assert report["workers"]["late"]["link_received_bytes"] > 200_000_000 / 16
 
 
+@pytest.mark.multiprocess
 def test_sweep_writes_cases_that_simulate_reproduces(tmp_path):
     path, directory = tmp_path / "pool.toml", tmp_path / "cases"
     path.write_text(POOL)
@@ -119,6 +121,7 @@ def test_random_pool_has_the_requested_memory_and_survives_a_file(tmp_path, seed
     assert sum(node.memory_gb for node in scenario.nodes) / copy_gb == pytest.approx(2.5, abs=0.01)
 
 
+@pytest.mark.multiprocess
 def test_slowdown_is_shown_while_rebalancing_is_off(tmp_path):
     event = '{ at_s = 15, action = "throttle", target = "a", factor = 0.3, duration_s = 15 }'
     path = tmp_path / "scenario.toml"

@@ -17,6 +17,8 @@ from layerpool.testbed.reports.report import collect_measurements
 from layerpool.testbed.scenario import Node
 from tests.simulation.test_slowdown_limits import LOAD, MODEL, create_scenario
 
+pytestmark = pytest.mark.long_running
+
 DURATION_S = 40
 UNLIMITED_DURATION_S = 10
 LOSSLESS_HARDWARE = dataclasses.replace(ONE_MACHINE, congestion_onset_s=math.inf)

@@ -85,6 +85,7 @@ def keep_idle_requests(monkeypatch):
     monkeypatch.setattr(RequestLedger, "_evict_idle_requests", lambda ledger: None)
 
 
+@pytest.mark.long_running
 @pytest.mark.parametrize(
     ("plant_bug", "invariants"),
     [

@@ -11,6 +11,8 @@ from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import Event, LengthDistribution, Node
 from tests.simulation.test_slowdown_limits import LOAD, MODEL, create_scenario
 
+pytestmark = pytest.mark.long_running
+
 CRASH_S = 10
 MAX_DELIVERY_S = 2  # of the tokens that were computed before the crash
 STALL_TIMEOUT_S = PoolSettings().stall_timeout_s

@@ -49,6 +49,7 @@ def test_planted_bug_is_detected(monkeypatch, plant_bug, invariant):
     assert any(failure.startswith(f"{invariant}:") for failure in failures)
 
 
+@pytest.mark.multiprocess
 def test_seed_reproduces_its_events_in_another_process():
     pool = create_pool(2)
     run_pool(pool)

@@ -9,6 +9,8 @@ from layerpool.testbed.scenario import LengthDistribution, Node
 from tests.simulation.test_slowdown_limits import RecoveryTimeoutError
 from tests.simulation.test_throughput import LOAD, MODEL, create_scenario, run_until
 
+pytestmark = pytest.mark.long_running
+
 
 def measure_slowdown(seed):
     scenario = replace(

@@ -13,6 +13,8 @@ from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore
 from tests.coordinator.cluster import Cluster
 
+pytestmark = pytest.mark.multiprocess
+
 VALUE = bytes(1_000_000)
 KEYS = [f"large/{index:02}" for index in range(40)]
 

@@ -14,6 +14,8 @@ from layerpool.store.interface import Entry
 from layerpool.store.sqlite import SqliteStore
 from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT, CommitTooLargeError
 
+pytestmark = pytest.mark.multiprocess
+
 
 async def test_commits_are_atomic_and_conditional(store):
     first = await store.commit({"a/2": b"", "a/1": b"\0\xff", "a/é": b"e", "a0": b"x"})

@@ -13,6 +13,8 @@ from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.watch import MAX_WATCH_DELAY_S
 from tests.coordinator.cluster import TIMEOUT_S, suspend_processes, wait_until
 
+pytestmark = pytest.mark.multiprocess
+
 
 class RecordingClient(EtcdClient):
     def __init__(self, cluster, indexes):

@@ -20,6 +20,8 @@ from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.records import StreamRecord, read_lines, write_lines
 
+pytestmark = pytest.mark.multiprocess
+
 LAYERPOOL = [sys.executable, "-m", "layerpool"]
 REQUEST = {"prompt": [1, 2, 3], "seed": 7, "max_tokens": 8, "temperature": 1, "ignore_eos": True}
 

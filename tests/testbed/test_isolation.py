@@ -19,6 +19,8 @@ from layerpool.testbed.hosts.processes import ProcessGroup
 from layerpool.testbed.options import ThrottleMethod
 from layerpool.testbed.scenario import LOAD_GENERATOR
 
+pytestmark = pytest.mark.multiprocess
+
 ECHO_SERVER = """
 import socket, socketserver, threading
 class Handler(socketserver.BaseRequestHandler):

@@ -1,11 +1,15 @@
 from pathlib import Path
 
+import pytest
+
 from layerpool.models.reference import generate_reference
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.up import create_up_spec
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.test_model_change import create_model
 from tests.testbed.test_commands import REQUEST, generate_tokens, run_up
+
+pytestmark = pytest.mark.multiprocess
 
 
 async def test_up_serves_the_model_that_its_pool_was_changed_to(tmp_path):

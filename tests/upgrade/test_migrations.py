@@ -26,6 +26,8 @@ from layerpool.store.sqlite import SqliteStore
 from tests.coordinator.cluster import wait_until
 from tests.upgrade.stored_pool import FIXTURE_DIRECTORY, RELEASES
 
+pytestmark = pytest.mark.simulated
+
 TOKENIZER_DIGEST = "a" * 64
 
 

@@ -16,6 +16,8 @@ from tests.gateway.key_client import set_token_limit
 from tests.models.tokenizer_files import create_document, write_tokenizer
 from tests.upgrade.old_requests import write_policy, write_request
 
+pytestmark = pytest.mark.simulated
+
 __all__ = ["admin_key", "admin_session", "api_key", "session", "start_gateway", "store"]
 
 COMPLETION_ID, CHAT_ID, RESPONSE_ID = (x + "0" * 32 for x in ("cmpl-", "chatcmpl-", "resp_"))

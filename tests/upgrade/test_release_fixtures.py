@@ -17,6 +17,8 @@ from tests.upgrade.stored_pool import (
     wait_for_key_listing,
 )
 
+pytestmark = pytest.mark.multiprocess
+
 
 @pytest.mark.parametrize("is_restored", [False, True], ids=["data-directory", "backup"])
 @pytest.mark.parametrize("store_name", ["sqlite", "etcd"])

@@ -122,6 +122,7 @@ async def test_record_without_a_tokenizer_does_not_resume_after_a_model_change(s
     assert (await read_content(store, "cmpl-1"))[0].tokenizer_digest == UNKNOWN_TOKENIZER_DIGEST
 
 
+@pytest.mark.multiprocess
 async def test_old_answer_syntaxes_find_the_same_calls(store):
     call_heads = {' [{"name": "add", "arguments": ': "add"}
     await write_request(store, "cmpl-2", format_version=2, call_heads=call_heads)

@@ -119,6 +119,7 @@ def test_memory_does_not_move_under_a_job():
     assert len(write_sequence(cache, 0)) == TOKEN_COUNT
 
 
+@pytest.mark.multiprocess
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux enforces RLIMIT_AS")
 def test_many_layers_fit_into_a_small_address_space():
     script = """

@@ -3,6 +3,7 @@
 from unittest import mock
 
 import numpy as np
+import pytest
 
 from layerpool.models.checksums import CorruptWeightsError
 from layerpool.protocol.messages import Microbatch, Revocation, Row
@@ -13,6 +14,8 @@ from layerpool.worker.node import WorkerNode
 from tests.worker import test_weight_transfers
 from tests.worker.test_fence import SEQUENCE_ID, create_assignment
 from tests.worker.test_replication import wait_until
+
+pytestmark = pytest.mark.simulated
 
 pool = test_weight_transfers.pool
 

@@ -33,6 +33,8 @@ from layerpool.worker.replication.follower import CacheFollower
 from layerpool.worker.replication.publisher import CachePublisher
 from tests.transport.test_endpoint import TIMEOUT_S, create_credentials
 
+pytestmark = pytest.mark.simulated
+
 ENTRY_BYTES = 1024
 NAMES = ("decode", "prompt", "replica")
 

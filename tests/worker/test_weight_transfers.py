@@ -29,6 +29,8 @@ from layerpool.worker.weights.server import WeightServer
 from tests.transport.test_endpoint import create_credentials
 from tests.worker.test_replication import wait_until
 
+pytestmark = pytest.mark.simulated
+
 LINK_BYTES_PER_S = 2e6  # a layer takes several chunks
 
 

@@ -18,6 +18,8 @@ from tests.models.llama.checkpoints import (
     write_checkpoint,
 )
 
+pytestmark = pytest.mark.simulated
+
 LLAMA3_SCALING = {
     "rope_type": "llama3",
     "factor": 8.0,

@@ -21,7 +21,10 @@ SOURCES = sorted((ROOT / SETUP["SOURCE_DIRECTORY"]).glob("*.c"))
 DRIVER_SOURCE = Path(__file__).with_name("print_kernel_hashes.c")
 ARM_COMPILER, WINDOWS_COMPILER = "aarch64-linux-gnu-gcc", "x86_64-w64-mingw32-gcc"
 
-pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux")
+pytestmark = [
+    pytest.mark.multiprocess,
+    pytest.mark.skipif(sys.platform != "linux", reason="needs Linux"),
+]
 
 
 def require_programs(*names):

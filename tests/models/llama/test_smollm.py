@@ -10,6 +10,8 @@ from layerpool.models.llama.kernels import INSTRUCTION_SET_VARIABLE, list_instru
 from layerpool.models.reference import generate_reference, verify_streams
 from tests.models.llama.checkpoints import assert_identical, run_sequences
 
+pytestmark = pytest.mark.multiprocess
+
 # A change of this digest means that the arithmetic changed: add one of config.FORMAT_VERSIONS.
 KNOWN_ANSWER = "35c37717e4e24463836adcfff44f44f65663fdb70b084ce8e5e041efe2632de0"
 # Pools and requests of 0.1.0 store this digest.

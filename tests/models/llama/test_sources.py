@@ -94,6 +94,7 @@ def run_command(hub, *arguments, is_offline=False):
     return result.returncode, result.stdout + result.stderr
 
 
+@pytest.mark.multiprocess
 def test_import_takes_every_file_from_one_commit_and_repeats_offline(hub, tmp_path):
     expected_digests = {
         commit: import_checkpoint(str(tmp_path / commit), tmp_path / f"local-{commit}").digest
@@ -114,6 +115,7 @@ def test_import_takes_every_file_from_one_commit_and_repeats_offline(hub, tmp_pa
         assert manifest.digest == expected_digests[commit]
 
 
+@pytest.mark.multiprocess
 def test_inspection_downloads_no_weights_and_offline_import_names_them(hub):
     exit_code, output = run_command(hub, "inspect", NAME)
     assert exit_code == 0, output
@@ -124,6 +126,7 @@ def test_inspection_downloads_no_weights_and_offline_import_names_them(hub):
     assert "cache of example/tiny has no model.safetensors" in output
 
 
+@pytest.mark.multiprocess
 def test_gguf_file_is_imported_by_name(hub, tmp_path):
     write_gguf(tmp_path / OLD_COMMIT / "tiny.gguf", GGUF_SETTINGS, lambda name: "Q8_0")
     expected = import_checkpoint(str(tmp_path / OLD_COMMIT / "tiny.gguf"), tmp_path / "expected")
@@ -135,6 +138,7 @@ def test_gguf_file_is_imported_by_name(hub, tmp_path):
     assert read_manifest(tmp_path / "model").digest == expected.digest
 
 
+@pytest.mark.multiprocess
 def test_failed_download_names_its_cause(hub, tmp_path):
     hub.refused_name = "model.safetensors"
     exit_code, output = run_command(hub, "import", NAME, "model")

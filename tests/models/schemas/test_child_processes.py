@@ -14,7 +14,10 @@ from layerpool.models.schemas import validator_process
 from layerpool.models.schemas.validator_process import ValidationAbortedError, find_violation
 from tests.models.schemas.matchers import classify_answer
 
-pytestmark = pytest.mark.skipif(sys.platform == "win32", reason="needs POSIX signals")
+pytestmark = [
+    pytest.mark.multiprocess,
+    pytest.mark.skipif(sys.platform == "win32", reason="needs POSIX signals"),
+]
 
 NODE = {"$ref": "#/$defs/node"}
 LEAF = {"type": "array", "uniqueItems": True}

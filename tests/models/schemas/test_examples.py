@@ -17,6 +17,8 @@ from tests.models.schemas.matchers import (
     parse_without_duplicates,
 )
 
+pytestmark = pytest.mark.multiprocess
+
 STRING, INTEGER = {"type": "string"}, {"type": "integer"}
 LARGE = 2**53 + 1
 INT64 = INTEGER | {"minimum": -(2**63), "maximum": 2**63 - 1}

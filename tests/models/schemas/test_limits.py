@@ -15,6 +15,8 @@ from layerpool.models.grammar import GrammarCompiler, GrammarError
 from layerpool.models.json_grammar import GrammarBuilder, OutputSchema
 from tests.models.schemas.matchers import END_TOKEN_ID, classify_answer, get_compiler
 
+pytestmark = pytest.mark.multiprocess
+
 STRING, INTEGER = {"type": "string"}, {"type": "integer"}
 WORDS = [f" w{index:03}".encode() for index in range(100)]
 WORDS += [bytes(item) for size in (2, 4, 6) for item in itertools.product(b"a. ", repeat=size)]

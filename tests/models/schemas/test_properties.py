@@ -21,6 +21,8 @@ from tests.models.schemas.matchers import (
     parse_without_duplicates,
 )
 
+pytestmark = pytest.mark.multiprocess
+
 PROPERTY_SETTINGS = settings(
     max_examples=250, deadline=None, derandomize=True, suppress_health_check=list(HealthCheck)
 )
