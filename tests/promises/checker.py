@@ -93,8 +93,9 @@ def compute_expected_output(body, chunks, model):
     # The output may complete a character that a prompt of token ids began.
     prompt_token_ids = body["prompt"] if isinstance(body.get("prompt"), list) else ()
     detokenizer, text = model.tokenizer.create_detokenizer(prompt_token_ids), ""
+    end_token_ids = {*model.manifest.end_token_ids, *model.tokenizer.end_token_ids}
     for token_count, chunk in enumerate(chunks, 1):
-        if not body["ignore_eos"] and chunk.token_id in model.manifest.end_token_ids:
+        if not body["ignore_eos"] and chunk.token_id in end_token_ids:
             return token_count, "stop", text + detokenizer.decode_pending()
         text += detokenizer.decode_next(chunk.token_id)
         if token_count == body["max_tokens"]:

@@ -1,6 +1,6 @@
 """Aims faults at the steps of moves, failovers and reloads, in virtual time.
 
-One seed starts a procedure in a random pool, injects up to three faults at steps that the
+One seed starts a procedure in a random pool, injects up to twelve faults at steps that the
 production code reaches, and holds them until the pool must have coped with them.
 Usage: python -m tests.promises.moves_simulation --help
 """
@@ -9,6 +9,7 @@ import argparse
 import dataclasses
 import functools
 import gc
+import math
 import multiprocessing
 import random
 import sys
@@ -18,7 +19,7 @@ from collections import Counter
 
 import pytest
 
-from layerpool.coordinator.control_state import DRAINED_PREFIX
+from layerpool.coordinator.storage.control_state import DRAINED_PREFIX
 from layerpool.leader.moves import MoveTable
 from layerpool.leader.settlement import Settlement
 from layerpool.leader.term import Term
@@ -34,7 +35,7 @@ from tests.simulation.drafts import add_drafts
 from tests.simulation.faults import FaultInjector
 from tests.simulation.machines import CoordinatorMachine, WorkerMachine
 from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES, Model, create_weights
-from tests.simulation.pool import SimulatedPool
+from tests.simulation.pool import STEP_S, SimulatedPool
 from tests.simulation.test_routes import randomize_routes
 
 STEPS = (
@@ -44,7 +45,7 @@ STEPS = (
     *("recovering", "fencing", "running", "fence report"),
     *("load start", "load end", "eviction", "bad checksum", "accepted draft", "assigned draft"),
 )
-TRIGGER_TIMEOUT_S = 25.0
+TRIGGER_TIMEOUT_S = 14.0
 MAX_OUTAGE_S = 60.0  # without any token, while the healthy workers hold the model
 MAX_PLANNED_PAUSE_S = 3.0
 HOLD_TIMEOUT_S = 240.0
@@ -199,6 +200,8 @@ class AimedPool(SimulatedPool):
         memory_sizes = [int(mean_bytes * generator.uniform(0.6, 1.4)) for _ in range(worker_count)]
         while sum(size // FULL_LAYER_BYTES for size in memory_sizes) < layer_count:
             memory_sizes[generator.randrange(worker_count)] += FULL_LAYER_BYTES
+        if self.memory_ratio >= 4 and generator.random() < 0.3:
+            self.change_settings(pipeline_count=2)
         self.link_bytes_per_s = generator.choice([2e5, 5e5, 2e6])
         disk_ratio = generator.choice([1, 1, 100])
         self.workers = []
@@ -227,7 +230,7 @@ class AimedPool(SimulatedPool):
     def _arm_trigger(self):
         self._last_fault_s = self.clock.now_s
         if self._remaining_fault_count:
-            self._armed_steps = self._random.sample(STEPS, 4)
+            self._armed_steps = self._random.sample(STEPS, 2 + self._remaining_fault_count)
 
     def _inject_aimed_fault(self, step, name):
         generator, faults = self._random, self.faults
@@ -241,7 +244,8 @@ class AimedPool(SimulatedPool):
             [machine, machine, self._subject, faults._select_worker(), *leaders]
         )
         is_worker = machine in self.workers
-        duration_s = generator.choice([0.3, 0.9, 2.5, 6, 12, *[None] * 4 * is_worker])
+        is_held = is_worker and self._remaining_fault_count <= 3 and generator.random() < 0.45
+        duration_s = None if is_held else generator.choice([0.3, 0.9, 0.9, 2.5, 2.5, 6, 12])
         fault = generator.choice(faults.worker_faults if is_worker else faults.leader_faults)
         faults.start_fault(fault, machine, duration_s)
         self._remaining_fault_count -= 1
@@ -254,12 +258,12 @@ class AimedPool(SimulatedPool):
     def _inject_faults(self):
         faults = self.faults = AimedInjector(self, self._random)
         self._subject, procedure = faults._select_worker(), self._random.choice(faults.procedures)
-        self._remaining_fault_count = fault_count = self._random.choice([0, 1, 1, 2, 2, 3, 3])
+        self._remaining_fault_count = fault_count = self._random.choice([0, 1, 2, 3, 5, 12, 12])
         self.max_pause_s = self.max_outage_s = 0.0
         revocation_count = self.counts["revocation"]
         faults.start_fault(procedure, self._subject)
         self._arm_trigger()
-        self._run_load(self._has_injected_all, 4 * TRIGGER_TIMEOUT_S)
+        self._run_load(self._has_injected_all, math.inf)
         is_alone = fault_count == self._remaining_fault_count
         self._remaining_fault_count, self._armed_steps = 0, ()
         self._hold_faults()
@@ -273,6 +277,9 @@ class AimedPool(SimulatedPool):
         self.record_event("all faults are healed")
 
     def _has_injected_all(self):
+        """Each second without a step adds a step to the trigger."""
+        if self._armed_steps and self._random.random() < STEP_S:
+            self._armed_steps.append(self._random.choice(STEPS))
         is_overdue = self.clock.now_s > self._last_fault_s + TRIGGER_TIMEOUT_S
         return is_overdue or not self._remaining_fault_count
 
@@ -287,7 +294,7 @@ class AimedPool(SimulatedPool):
         def find_problem():
             for client in (client for client in clients if not client.is_done):
                 return f"request {client.request_id} stays at token {client.token_count}"
-            if not self.network.blocked_pairs:
+            if not self.network.blocked_pairs and self.settings.pipeline_count == 1:
                 for machine in self.workers:
                     if machine in self.faults.leaving_machines and self._is_computing(machine):
                         return f"{machine.name} still owns layers"
@@ -314,7 +321,8 @@ class AimedPool(SimulatedPool):
 
     def _check_planned_move(self, revocation_count):
         preemption_count = sum(x.controller.scheduler.preemption_count for x in self.leaders)
-        if self.memory_ratio < 4 or preemption_count or not self._can_healthy_workers_serve():
+        has_room = self.memory_ratio >= 4 and self.settings.pipeline_count == 1
+        if preemption_count or not (has_room and self._can_healthy_workers_serve()):
             return
         self.counts["planned move alone"] += 1
         if revocation_count:
