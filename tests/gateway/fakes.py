@@ -221,6 +221,9 @@ class FakeBackend:
     def is_serving(self):
         return self.is_ready()
 
+    def record_store_change(self):
+        pass
+
     def is_isolated(self):
         return self.is_cut_off
 

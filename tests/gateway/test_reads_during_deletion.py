@@ -11,7 +11,6 @@ from tests.gateway.stored_requests import wait_for_stored_tokens
 TOKEN_COUNT = 10
 
 
-@pytest.mark.xfail(strict=True, reason="the ledger answers the read with the deleted state")
 @pytest.mark.parametrize("query", ["", "?stream=true"], ids=["poll", "stream"])
 async def test_read_that_races_with_a_deletion_gets_a_404(
     start_gateway, create_client, store, monkeypatch, query

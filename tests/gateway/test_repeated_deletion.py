@@ -2,13 +2,10 @@
 
 import asyncio
 
-import pytest
-
 from layerpool.protocol.ledger import Access
 from tests.gateway.events import read_json
 
 
-@pytest.mark.xfail(strict=True, reason="a repeated deletion takes any unknown request as deleted")
 async def test_deletion_by_another_key_gets_a_404_during_a_failover(
     start_gateway, create_client, monkeypatch
 ):

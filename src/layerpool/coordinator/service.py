@@ -133,6 +133,7 @@ class Coordinator:
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
         self.api_keys = ApiKeys(store)
+        self._witnesses = witnesses
         self._is_voting = is_voting
         self._list_enrolled_addresses = list_enrolled_addresses
         self._settings = settings
@@ -292,6 +293,10 @@ class Coordinator:
 
     def is_serving(self) -> bool:
         return self._router.is_ready
+
+    def record_store_change(self) -> None:
+        if self._witnesses is not None:
+            self._witnesses.guard.record_change()
 
     def get_unix_time_s(self) -> float:
         return self._peers.get_median_unix_time_s()

@@ -32,7 +32,15 @@ class HeadWriter:
     A commit that timed out can still arrive later. The condition lets only one attempt apply.
     """
 
-    def __init__(self, store: Store, claim: Mapping[str, int], revision: int) -> None:
+    def __init__(
+        self,
+        store: Store,
+        claim: Mapping[str, int],
+        revision: int,
+        record_change: Callable[[], None] = lambda: None,
+    ) -> None:
+        """`record_change` is called after each commit that writes more than the head."""
+        self._record_change = record_change
         self._store = store
         self._claim = claim
         self._revision = revision
@@ -52,6 +60,8 @@ class HeadWriter:
                 raise LedgerSupersededError(f"{HEAD_KEY} or the ledger's claim has changed")
             revision = entry.revision
         self._revision, self._undecided_value = revision, None
+        if writes.keys() - {HEAD_KEY}:
+            self._record_change()
 
 
 class Committer:

@@ -72,6 +72,9 @@ class PoolView(Protocol):
 
     def is_serving(self) -> bool: ...
 
+    def record_store_change(self) -> None:
+        """Make every earlier copy of the store outdated."""
+
 
 class _Admission(NamedTuple):
     task: asyncio.Task[None]
@@ -104,7 +107,7 @@ async def open_ledger(
     """
     entry = await store.get(layout.HEAD_KEY)
     head = msgspec.msgpack.decode(entry.value, type=layout.Head) if entry else layout.Head()
-    head_writer = HeadWriter(store, claim, entry.revision if entry else 0)
+    head_writer = HeadWriter(store, claim, entry.revision if entry else 0, pool.record_store_change)
     await head_writer.commit_writes(head, {})
     day_index = pool.get_day_index()
     states, totals, today, yesterday, _ = await asyncio.gather(
@@ -122,6 +125,12 @@ async def open_ledger(
     if head.model_id not in ("", model_id):
         ledger.end_model_requests()
     return LedgerService(store, ledger, head_writer, is_lease_valid, keys, pool, model_id)
+
+
+def _get_visible_state(request: Request) -> RequestState | Failure:
+    """Return the stored state, unless its commit included a concurrent deletion."""
+    state = request.stored_state
+    return state if state and state.phase is not RequestPhase.DELETED else _NOT_FOUND
 
 
 class LedgerService:
@@ -439,13 +448,14 @@ class LedgerService:
             known = ledger.requests.get(access.request_id)
             if known and known.pending_save_count:  # its deletion is not stored yet
                 await self._committer.wait_for_commit()
-            return None if is_retry and access.action == "delete" else _NOT_FOUND
+            is_foreign = known is not None and known.state.key_id != access.key_id
+            return None if is_retry and access.action == "delete" and not is_foreign else _NOT_FOUND
         if access.action == "read":
             ledger.read_request(request)
             if request.pending_save_count:
                 with contextlib.suppress(StoreUnavailableError):
                     await self._committer.wait_for_commit()
-            return request.stored_state or _NOT_FOUND
+            return _get_visible_state(request)
         if access.action == "cancel":
             ledger.cancel_request(request)
         elif access.action == "delete":
@@ -454,7 +464,7 @@ class LedgerService:
             ledger.release_request(request)
         if request.pending_save_count:
             await self._committer.wait_for_commit()
-        return request.stored_state
+        return request.stored_state if access.action == "delete" else _get_visible_state(request)
 
     async def _charge_grants(self, granted_counts: dict[str, int]) -> None:
         for request_id, granted_count in granted_counts.items():
