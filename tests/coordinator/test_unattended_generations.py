@@ -5,6 +5,7 @@ import shutil
 
 import msgspec
 import openai
+import pytest
 
 from layerpool.coordinator.storage.store_history import SIGNATURE_BYTES, Generation, read_history
 from layerpool.desktop.generation_file import GenerationFile
@@ -25,6 +26,7 @@ def read_witnessed_generation(pool, name):
     return msgspec.json.decode(content[SIGNATURE_BYTES:], type=Generation)
 
 
+@pytest.mark.multiprocess
 def test_image_that_lacks_the_results_of_a_batch_is_outdated(tmp_path):
     with WitnessedPool(tmp_path) as pool:
         pool.create_pool("w0")
