@@ -168,12 +168,13 @@ async def test_new_admission_overtakes_those_that_have_waited_long(
     monkeypatch.setattr("layerpool.ledger.service.MAX_ORDERED_WAIT_S", wait_s)
     client, service = await create_client(), gateway.ledger_host.service
     gateway.store.commits_allowed.clear()
-    posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(200))
+    count = 2 * MAX_UNSTORED_ADMISSION_COUNT + 20
+    posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(count))
     tasks = [asyncio.create_task(post) for post in posts]
-    await wait_until(lambda: count_admissions(service) == 200)
+    await wait_until(lambda: count_admissions(service) == count)
     await asyncio.sleep(wait_s)
     tasks.append(asyncio.create_task(read_json(client.post_completion(gateway, max_tokens=2))))
-    await wait_until(lambda: count_admissions(service) == 201)
+    await wait_until(lambda: count_admissions(service) == count + 1)
     gateway.store.commits_allowed.set()
     await wait_until(lambda: count_admissions(service) == 0)
     limits = [request.state.max_tokens for request in service.ledger.requests.values()]
@@ -186,12 +187,12 @@ async def test_retries_during_a_slow_commit_do_not_grow_the_write_log(gateway, c
     await read_json(client.post_completion(gateway, max_tokens=1))
     service, store = gateway.ledger_host.service, gateway.store
     store.commits_allowed.clear()
-    read_count = store.read_count
+    read_count, count = store.read_count, MAX_UNSTORED_ADMISSION_COUNT + 36
 
     for _ in range(4):
-        posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(100))
+        posts = (read_json(client.post_completion(gateway, max_tokens=1)) for _ in range(count))
         tasks = [asyncio.create_task(post) for post in posts]
-        await wait_until(lambda: count_admissions(service) == 100)
+        await wait_until(lambda: count_admissions(service) == count)
         for task in tasks:
             task.cancel()
         await wait_until(lambda: count_admissions(service) == 0)

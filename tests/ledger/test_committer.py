@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from layerpool.ledger.committer import Committer, HeadWriter, LedgerSupersededError
+from layerpool.ledger.committer import MAX_BATCH_BYTES, Committer, HeadWriter, LedgerSupersededError
 from layerpool.ledger.layout import HEAD_KEY, Head
 from layerpool.ledger.write_log import Transaction, WriteLog
 from layerpool.store.interface import StoreUnavailableError
@@ -119,3 +119,33 @@ async def test_batches_keep_transactions_whole_and_in_order(store, monkeypatch, 
     assert confirmed_indexes == list(range(300))
     assert all(len(indexes) == 1 for indexes in stored_indexes)
     assert 1 < len(stored_indexes) < 300 and stored_indexes[-1] == {"299"}
+
+
+async def test_one_commit_stores_the_admissions_of_100_keys(store):
+    log = WriteLog()
+    for index in range(100):
+        names = "record", "state", "usage", "daily-usage"
+        log.append_transaction(Transaction({f"{name}/{index}": b"value" for name in names}))
+    committer = Committer(HeadWriter(store, {}, 0), log, Head, lambda: None)
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(committer.commit_forever())
+        await committer.wait_for_commit()
+        task.cancel()
+    entries = await store.get_prefix("")
+    assert len(entries) == 401 and len({entry.revision for entry in entries.values()}) == 1
+
+
+async def test_wait_for_batch_ends_with_each_attempt_before_the_log_is_empty(store):
+    log, timeout_store = WriteLog(), TimeoutStore(store)
+    for index in range(3):
+        log.append_transaction(Transaction({f"key/{index}": bytes(MAX_BATCH_BYTES)}))
+    committer = Committer(HeadWriter(timeout_store, {}, 0), log, Head, lambda: None)
+    timeout_store.delay_next_commit()
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(committer.commit_forever())
+        with pytest.raises(StoreUnavailableError):
+            await committer.wait_for_batch()
+        for expected_count in 1, 2, 3:
+            await committer.wait_for_batch()
+            assert log.committed_count == expected_count
+        task.cancel()

@@ -12,7 +12,13 @@ from layerpool.store.etcd_client import EtcdClient, EtcdError, create_external_c
 from layerpool.store.etcd_log import CorruptLogError, commit_whole_log, read_log_position
 from layerpool.store.interface import Entry
 from layerpool.store.sqlite import SqliteStore
-from layerpool.store.validation import MAX_COMMIT_BYTES, MAX_OPERATION_COUNT, CommitTooLargeError
+from layerpool.store.validation import (
+    MAX_COMMIT_BYTES,
+    MAX_NESTED_CONDITION_COUNT,
+    MAX_NESTED_WRITE_COUNT,
+    MAX_OPERATION_COUNT,
+    CommitTooLargeError,
+)
 
 pytestmark = pytest.mark.multiprocess
 
@@ -44,7 +50,22 @@ async def test_commits_are_atomic_and_conditional(store):
     expected_keys = sorted(entries, key=lambda key: entries[key].revision)
     assert [key for page in pages for key in page] == expected_keys
     with pytest.raises(ValueError, match="127 operations"):
-        await store.commit(puts, ["b"])
+        await store.commit(puts, ["b"], dict.fromkeys(puts, 0))
+
+
+async def test_commit_with_few_conditions_may_exceed_the_operation_limit_of_etcd(store):
+    old_keys = [f"old/{index}" for index in range(200)]
+    first = await store.commit(dict.fromkeys(old_keys, b"old"))
+    conditions = dict.fromkeys(old_keys[:MAX_NESTED_CONDITION_COUNT], first)
+    puts = {f"new/{x}": b"%d" % x for x in range(MAX_NESTED_WRITE_COUNT - len(old_keys))}
+    assert await store.commit(puts, old_keys, conditions | {old_keys[0]: 0}) is None
+    assert await store.get_prefix("") == dict.fromkeys(old_keys, (b"old", first))
+    with pytest.raises(ValueError, match=f"limit {MAX_NESTED_WRITE_COUNT}"):
+        await store.commit(puts, [*old_keys, "absent"], conditions)
+    with pytest.raises(ValueError, match=f"limit {MAX_OPERATION_COUNT}"):
+        await store.commit(puts, old_keys, conditions | {"absent": 0})
+    second = await store.commit(puts, old_keys, conditions)
+    assert await store.get_prefix("") == {key: (value, second) for key, value in puts.items()}
 
 
 async def test_keys_end_with_their_lease(store):

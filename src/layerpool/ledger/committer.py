@@ -80,6 +80,7 @@ class Committer:
         self._handle_result = handle_result
         self._has_work = asyncio.Event()
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()  # by position in the log
+        self._batch_waiters: list[asyncio.Future[None]] = []
 
     def start_commit(self) -> None:
         if self._log:
@@ -92,6 +93,12 @@ class Committer:
             self._waiters.append((self._log.appended_count, waiter))
             self._has_work.set()
             await waiter
+
+    async def wait_for_batch(self) -> None:
+        """Wait for the next commit, or raise `StoreUnavailableError`. The log must not be empty."""
+        self._batch_waiters.append(waiter := asyncio.get_running_loop().create_future())
+        self._has_work.set()
+        await waiter
 
     async def check_store(self) -> None:
         """After a failed commit, wait for the next attempt, so that an outage grows no log."""
@@ -135,8 +142,11 @@ class Committer:
 
     def _wake_waiters(self) -> None:
         waiters, error = self._waiters, self.error
+        due_waiters, self._batch_waiters = self._batch_waiters, []
         while waiters and (error is not None or waiters[0][0] <= self._log.committed_count):
-            if (waiter := waiters.popleft()[1]).done():
+            due_waiters.append(waiters.popleft()[1])
+        for waiter in due_waiters:
+            if waiter.done():
                 continue
             if error is None:
                 waiter.set_result(None)

@@ -50,8 +50,8 @@ MAX_TICK_S = 1.0  # a longer interval was a freeze, in which no gateway could re
 FLUSH_TIMEOUT_S = 0.3
 MAX_SYNCHRONIZED_SAVE_COUNT = 500  # with more unsaved requests, usage lags by their next save
 MAX_CONCURRENT_UPLOAD_COUNT = 4  # their parts fill one commit
-MAX_UNSTORED_ADMISSION_COUNT = 64
-"""They fill two commits. Others wait without a write, so clients' retries cannot grow the log."""
+MAX_UNSTORED_ADMISSION_COUNT = 128
+"""They fill about two commits. Others wait without a write, so retries cannot grow the log."""
 MAX_ORDERED_WAIT_S = 1.0  # an admission that has waited longer yields its slot to newer ones
 
 _NOT_FOUND = Failure("request_not_found", "")
@@ -394,7 +394,7 @@ class LedgerService:
         """Under overload, new calls go first: the oldest would time out before their commit."""
         positions, log, start_s = self._admission_positions, self.ledger.writer.log, get_time_s()
         while len(positions) == positions.maxlen and positions[0] > log.committed_count:
-            await self._committer.wait_for_commit()
+            await self._committer.wait_for_batch()
             if get_time_s() - start_s > MAX_ORDERED_WAIT_S:
                 await asyncio.sleep(0)
 

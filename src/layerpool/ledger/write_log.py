@@ -8,7 +8,8 @@ from dataclasses import dataclass, field
 
 from layerpool.store.interface import Page
 
-MAX_BATCH_OPERATION_COUNT = 120  # leaves room for the head, and for the store's own marker
+MAX_BATCH_OPERATION_COUNT = 500  # below `MAX_NESTED_WRITE_COUNT`, which also counts the head
+MAX_DELETE_COUNT = 120  # of one transaction
 
 
 @dataclass(eq=False, slots=True)
@@ -39,8 +40,8 @@ class WriteLog:
 
     def append_deletes(self, store_keys: list[str]) -> None:
         """Append deletions that need not be atomic."""
-        for start in range(0, len(store_keys), MAX_BATCH_OPERATION_COUNT):
-            batch = store_keys[start : start + MAX_BATCH_OPERATION_COUNT]
+        for start in range(0, len(store_keys), MAX_DELETE_COUNT):
+            batch = store_keys[start : start + MAX_DELETE_COUNT]
             self.append_transaction(Transaction(dict.fromkeys(batch)))
 
     def merge_batch(self, max_bytes: int) -> tuple[Page, int]:

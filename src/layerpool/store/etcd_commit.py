@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 
 from layerpool.environment import get_time_s
 from layerpool.store.etcd_client import WRITE_HEDGE_DELAYS_S, CorruptValueError, Json, encode_base64
+from layerpool.store.validation import MAX_NESTED_CONDITION_COUNT, MAX_OPERATION_COUNT
 
 PostTransaction = Callable[[str, Json], Awaitable[Json | None]]
 """Sends a transaction to an endpoint. Returns None if its lease has ended."""
@@ -19,6 +20,17 @@ PostTransaction = Callable[[str, Json], Awaitable[Json | None]]
 
 def create_put(encoded_key: str, value: bytes, lease_id: int = 0) -> Json:
     return {"request_put": {"key": encoded_key, "value": encode_base64(value), "lease": lease_id}}
+
+
+def _nest_operations(operations: list[Json]) -> list[Json]:
+    """etcd applies `--max-txn-ops` to each path through nested transactions, not to their sum."""
+    if len(operations) <= MAX_OPERATION_COUNT:
+        return operations
+    group_size = MAX_OPERATION_COUNT - MAX_NESTED_CONDITION_COUNT
+    return [
+        {"request_txn": {"success": operations[start : start + group_size]}}
+        for start in range(0, len(operations), group_size)
+    ]
 
 
 class MarkedCommit:
@@ -51,7 +63,7 @@ class MarkedCommit:
         }
         first_attempt = {
             "compare": conditions,
-            "success": [*operations, create_put(marker, self._applied)],
+            "success": [*_nest_operations(operations), create_put(marker, self._applied)],
             "failure": [create_put(marker, self._conflict)],
         }
         self._transaction = self._probe | {"failure": [{"request_txn": first_attempt}]}

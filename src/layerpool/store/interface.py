@@ -44,6 +44,7 @@ class Store(Protocol):
         """Apply `puts` and `deletes` atomically and durably, and return the new revision.
 
         Together they have at most `MAX_OPERATION_COUNT` keys, and so has `expected_revisions`.
+        With at most `MAX_NESTED_CONDITION_COUNT` conditions, the limit is `MAX_NESTED_WRITE_COUNT`.
         Returns None if a key's revision differs from `expected_revisions` (0 means absent).
         With `lease_id`, the keys in `puts` are deleted when that lease ends.
         """

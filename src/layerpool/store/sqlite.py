@@ -25,6 +25,7 @@ from layerpool.store.interface import Entry, Page, StoreUnavailableError
 from layerpool.store.revision_file import REVISION_FILE_SUFFIX, RevisionFile
 from layerpool.store.validation import (
     EMPTY_MAPPING,
+    MAX_OPERATION_COUNT,
     get_prefix_end,
     validate_commit,
 )
@@ -200,11 +201,13 @@ class SqliteStore:
                     return None
             execute("UPDATE counters SET revision = revision + 1")
             revision: int = execute("SELECT revision FROM counters").fetchone()[0]
-            if encoded_puts:  # one statement, because each one waits for the GIL
-                placeholders = ", ".join(["(?, ?, ?, ?, ?)"] * len(encoded_puts))
+            # Each statement waits for the GIL, but has at most 999 parameters before SQLite 3.32.
+            for start in range(0, len(encoded_puts), MAX_OPERATION_COUNT):
+                group = encoded_puts[start : start + MAX_OPERATION_COUNT]
+                placeholders = ", ".join(["(?, ?, ?, ?, ?)"] * len(group))
                 rows = (
                     (key, revision, lease_id, value, _compute_checksum(key, value, revision))
-                    for key, value in encoded_puts
+                    for key, value in group
                 )
                 execute(
                     f"INSERT OR REPLACE INTO entries VALUES {placeholders}",
