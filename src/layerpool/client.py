@@ -32,6 +32,7 @@ FAILURE_RETENTION_S = 10.0
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 1.0
 HEADER_TIMEOUT_FACTORS = (1, 4, 12)  # of the silence timeout, in successive rounds over the URLs
+STATUS_DELAY_MARGIN = 3  # a new request's first timeout, over the wait for the previous status
 MAX_PEM_BYTES = 16384
 
 Chunk = dict[str, Any]
@@ -171,6 +172,7 @@ class AsyncClient:
         self._owns_session = session is None
         self._failure_times_s: dict[str, float] = {}
         self._next_url_index = 0
+        self._status_delay_s = 0.0  # of the latest admitted attempt
 
     def stream_completion(self, body: Mapping[str, Any]) -> ChunkStream:
         return ChunkStream(self, "/v1/completions", body)
@@ -197,20 +199,28 @@ class AsyncClient:
         self._next_url_index += 1
         return healthy[start:] + healthy[:start] + sorted(failures, key=failures.__getitem__)
 
+    def _get_admission_timeout_factor(self, round_index: int, timeout_count: int) -> float:
+        """Wait longer for a slow pool, since each abandoned attempt adds to its load.
+
+        `timeout_count` is the number of the request's attempts that have timed out.
+        """
+        delay_factor = STATUS_DELAY_MARGIN * self._status_delay_s / self.silence_timeout_s
+        first_factor = min(max(delay_factor, 1.0), HEADER_TIMEOUT_FACTORS[1])
+        factor = max(first_factor * 2.0**timeout_count, HEADER_TIMEOUT_FACTORS[round_index])
+        return min(factor, HEADER_TIMEOUT_FACTORS[-1])
+
     def _record_failure(self, url: str) -> None:
         self._failure_times_s[url] = time.monotonic()
 
     async def _send_request(
-        self, url: str, path: str, body: bytes | None, round_index: int
+        self, url: str, path: str, body: bytes | None, timeout_factor: float
     ) -> aiohttp.ClientResponse:
         """Return a successful response, or raise `RefusedError` or a connection error."""
         if self._session is None:
             self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
         method = "GET" if body is None else "POST"
         try:
-            async with asyncio.timeout(
-                self.silence_timeout_s * HEADER_TIMEOUT_FACTORS[round_index]
-            ):
+            async with asyncio.timeout(self.silence_timeout_s * timeout_factor):
                 response = await self._requester.send_request(
                     self._session, method, url, path, data=body, timeout=_NO_TIMEOUT
                 )
@@ -257,7 +267,7 @@ class ChunkStream:
             path = f"/v1/streams/{self.request_id}/release"
             for url in self._client._rank_urls():
                 with contextlib.suppress(RefusedError, *_CONNECTION_ERRORS):
-                    (await self._client._send_request(url, path, b"", 0)).release()
+                    (await self._client._send_request(url, path, b"", 1)).release()
                     return
 
     async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
@@ -314,19 +324,25 @@ class ChunkStream:
             return response.content.read_nowait()
 
     async def _submit_request(self, path: str, body: bytes) -> aiohttp.ClientResponse:
+        client = self._client
         refusal: RefusedError | None = None
         errors = {}
+        timeout_count = 0
         for round_index in range(len(HEADER_TIMEOUT_FACTORS)):
-            for url in self._client._rank_urls():
+            for url in client._rank_urls():
+                factor = client._get_admission_timeout_factor(round_index, timeout_count)
+                start_s = time.monotonic()
                 try:
-                    response = await self._client._send_request(url, path, body, round_index)
+                    response = await client._send_request(url, path, body, factor)
                 except RefusedError as error:
                     if error.status < 500:
                         raise
                     refusal = error
                 except _CONNECTION_ERRORS as error:
                     errors[url] = f"{url}: {describe_connection_error(error)}"
+                    timeout_count += isinstance(error, TimeoutError)
                 else:
+                    client._status_delay_s = time.monotonic() - start_s
                     self.current_url, self.request_id = url, response.headers["X-Request-Id"]
                     return response
             if refusal is not None:
@@ -342,9 +358,10 @@ class ChunkStream:
         path = f"/v1/streams/{self.request_id}?starting_after={','.join(map(str, last_indexes))}"
         round_index = 0
         while True:
+            factor = HEADER_TIMEOUT_FACTORS[round_index]
             for url in client._rank_urls():
                 try:
-                    response = await client._send_request(url, path, None, round_index)
+                    response = await client._send_request(url, path, None, factor)
                 except RefusedError as error:
                     if error.status == 404:
                         raise StreamLostError(str(error)) from None

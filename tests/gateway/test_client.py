@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import test_utils, web
@@ -148,3 +149,33 @@ async def test_aclose_stops_the_computation(gateway, api_key):
         await anext(stream)
         await stream.aclose()
         await wait_until(lambda: gateway.backend.streams[0].is_closed)
+
+
+@pytest.mark.parametrize(
+    ("status_delays_s", "expected_timeouts_s"),
+    [
+        ([0.5, 0.5], [2.5, 2.5]),
+        ([4, 4, 4], [2.5, 5, 10, 10]),
+        ([2, 0.5, 0.5], [2.5, 6, 2.5]),
+        ([25, 0.5], [2.5, 5, 10, 20, 30, 10]),
+    ],
+)
+async def test_timeouts_of_new_requests_follow_a_slow_pool(
+    gateway, api_key, monkeypatch, status_delays_s, expected_timeouts_s
+):
+    """Each request's status takes its delay on the client's clock, through any URL."""
+
+    async def send_delayed_request(url, path, body, timeout_factor):
+        timeouts_s.append(timeout_factor * SILENCE_TIMEOUT_S)
+        clock.now_s += min(delay_s, timeouts_s[-1])
+        if delay_s > timeouts_s[-1]:
+            raise TimeoutError
+        return await send_request(url, path, body, 100)
+
+    timeouts_s, clock = [], SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s)
+    monkeypatch.setattr("layerpool.client.time", clock)
+    async with AsyncClient([gateway.url] * 5, api_key) as client:
+        send_request, client._send_request = client._send_request, send_delayed_request
+        for delay_s in status_delays_s:  # noqa: B007
+            check_chunks(await collect(client.stream_completion(BODY)))
+    assert timeouts_s == pytest.approx(expected_timeouts_s)
