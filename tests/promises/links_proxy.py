@@ -17,6 +17,7 @@ TLS_HEADER_BYTES = 5
 TLS_RECORD_TYPES = range(20, 24)
 HEAD_BYTES = PREFIX.size + PREFIX_TAG_BYTES
 MIN_WEIGHT_CHUNK_BYTES = 100_000
+MAX_SILENCE_S = 9.0  # the proxy acknowledges packets, so a leader would wait 90 s for a worker
 DAMAGES = (
     *("flip_length", "flip_prefix_tag", "flip_body", "flip_tag", "cut_bytes", "insert_bytes"),
     *("drop", "repeat", "replay_old", "replay_foreign", "reflect", "swap", "truncate", "silence"),
@@ -160,7 +161,7 @@ class FrameProxy:
                 await writer.drain()
 
     async def _relay_frames(self, connection, reader, writer, is_client):
-        first_frame, held_frame, is_silent = None, b"", False
+        first_frame, held_frame, silence_end_s = None, b"", 0.0
         with contextlib.suppress(OSError, asyncio.IncompleteReadError):
             while True:
                 data, target = await self._read_unit(connection, reader, is_client, first_frame)
@@ -171,14 +172,15 @@ class FrameProxy:
                 output, held_frame = data + held_frame, b""
                 if damage := self._take_damage(connection, target):
                     held_frame = data if damage.kind == "swap" else b""
-                    is_silent = damage.kind == "silence"
+                    if damage.kind == "silence":
+                        silence_end_s = get_time_s() + self._random.uniform(1, MAX_SILENCE_S)
                     opposite_frame = connection.last_frames.get(not is_client)
                     output = self._damage_frame(damage.kind, data, first_frame, opposite_frame)
                 if target != "handshake":
                     first_frame, connection.last_frames[is_client] = first_frame or data, data
                     if target == "activations":
                         self._foreign_frames.append(data)
-                writer.write(b"" if is_silent else output)
+                writer.write(b"" if get_time_s() < silence_end_s else output)
                 await writer.drain()
                 if damage and damage.kind == "truncate":
                     return

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import re
+import signal
 import subprocess
+import sys
 import time
 from functools import partial
 from pathlib import Path
@@ -12,6 +14,7 @@ import psutil
 
 from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S, RUNTIME_ALLOWANCE_BYTES
 from layerpool.testbed.admin import AdminError
+from layerpool.testbed.scenario import ORIGIN
 from tests.promises.driver import get_newest_status, poll_until
 from tests.promises.faults import MEMORY_RELEASE_TIMEOUT_S, disable_hosts
 from tests.promises.history import get_time_s
@@ -26,6 +29,24 @@ YIELD_TIMEOUT_S = 15.0
 DAMAGE_TIMEOUT_S = 3.0
 CLOSE_TIMEOUT_S = 12.0  # the keep-alives' timeout, and that of a handshake
 PAGE_BYTES = 4096
+LINK_FAULT_DURATION_S = 10.0
+MAX_ESTIMATE_RATIO = 0.5  # of the link's former rate, while the link has a tenth of that
+EXIT_TIMEOUT_S = DEFAULT_PAUSE_TIMEOUT_S + 3
+DOWNLOAD_PORT = 9100
+SENDER_SCRIPT = """
+import socket, sys
+server = socket.create_server((sys.argv[1], int(sys.argv[2])))
+print(flush=True)
+connection, _ = server.accept()
+while True:
+    connection.sendall(bytes(2**20))
+"""
+RECEIVER_SCRIPT = """
+import socket, sys
+connection = socket.create_connection((sys.argv[1], int(sys.argv[2])))
+while connection.recv(2**20):
+    pass
+"""
 CUTOVER_PATTERN = r"pipeline \d+ epoch \d+:"
 LOG_STEPS = {  # the hosts' role, a pattern, and its number of matches
     "target": ("gateway", "preparing the plan", 1),
@@ -103,6 +124,39 @@ def slow_link(injection, host):
     injection.pool.limit_link(host, ratio * injection.pool.spec.link_bytes_per_s)
     yield
     injection.pool.limit_link(host, None)
+
+
+@contextlib.contextmanager
+def fill_link(injection, host):
+    """Another program on the desktop downloads from the origin's machine, or uploads to it."""
+    network, (sender, receiver) = (
+        injection.pool.network,
+        injection.generator.sample([host, ORIGIN], 2),
+    )
+    arguments = (
+        network.endpoints[sender].address,
+        str(DOWNLOAD_PORT + injection.workers.index(host)),
+    )
+    injection.add_detail("upload" if sender == host else "download")
+    with contextlib.ExitStack() as stack:
+        for name, script in ((sender, SENDER_SCRIPT), (receiver, RECEIVER_SCRIPT)):
+            command = [*network.get_command_prefix(name), sys.executable, "-c", script, *arguments]
+            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            if name == sender:
+                process.stdout.readline()
+        yield
+
+
+@contextlib.contextmanager
+def terminate_worker(injection, host):
+    pool = injection.pool
+    if pool.is_running(host):
+        os.kill(pool.get_pid(host), signal.SIGTERM)
+    yield
+    pool.kill_host(host)
+    pool.start_host(host)
 
 
 def cut_link(injection, host):
@@ -194,7 +248,9 @@ PROCEDURES = {
     "throttle": throttle_worker,
     "flip_bits": flip_bits,
     "kill": partial(disable_host, method="empty"),
+    "terminate": terminate_worker,
     "slow_link": slow_link,
+    "fill_link": fill_link,
 }
 LEADER_FAULTS = {
     "kill": partial(disable_host, method="keep"),
@@ -206,7 +262,7 @@ DRAFTER_FAULTS = {
     "freeze_drafter": partial(signal_drafter, is_killed=False),
 }
 WORKER_FAULTS = PROCEDURES | LEADER_FAULTS | {"cut_link": cut_link}
-LINK_FAULTS = {"partition", "slow_link", "cut_link"}
+LINK_FAULTS = {"partition", "slow_link", "fill_link", "cut_link"}
 
 
 def list_usable(pool, functions):
@@ -285,6 +341,7 @@ def interrupt_procedure(injection, procedure):
             observer = StepObserver(injection)
             stack.enter_context(function(injection, host))
         time.sleep(generator.uniform(0.3, 5))
+    check_peak_memory(injection)
     check_exclusions(injection)
 
 
@@ -335,8 +392,38 @@ def check_yielding(injection):
     with injection.record_window("planned_move"), run_render(injection, host):
         if not poll_until(lambda: get_node(injection, host)["is_yielding"], YIELD_TIMEOUT_S):
             injection.history.add_violation("yielding", f"{host} does not yield to a render")
-        is_spared = poll_until(lambda: not get_node(injection, host)["assigned_layers"], 5)
+        is_spared = poll_until(lambda: not get_node(injection, host)["assigned_layers"], 12)
         injection.add_detail("spared" if is_spared else "needed")
+
+
+def check_termination(injection):
+    pool, host = injection.pool, injection.claim_host("owner")
+    with terminate_worker(injection, host):
+        if not poll_until(lambda: not pool.is_running(host), EXIT_TIMEOUT_S):
+            injection.history.add_violation("termination", f"{host} runs on after its SIGTERM")
+
+
+def check_full_link(injection):
+    """A slow port lowers its estimate. Neither it nor another program's traffic excludes it."""
+    pool, host = injection.pool, injection.claim_host("owner")
+    is_slow, rate, nodes = injection.generator.random() < 0.5, pool.spec.link_bytes_per_s, []
+    injection.add_detail("slow port" if is_slow else "other traffic")
+    with contextlib.nullcontext() if is_slow else fill_link(injection, host):
+        pool.limit_link(host, rate / 10 if is_slow else None)
+        poll_until(lambda: nodes.append(get_node(injection, host)), LINK_FAULT_DURATION_S)
+        pool.limit_link(host, None)
+    if states := {node["state"] for node in nodes} - {"serving", "spare"}:
+        injection.history.add_violation("full link", f"{host} had the states {states}")
+    if is_slow and (estimate := nodes[-1]["link_bytes_per_s"]) > MAX_ESTIMATE_RATIO * rate:
+        injection.history.add_violation("full link", f"{host} estimates {estimate:.0f} bytes/s")
+
+
+def check_peak_memory(injection):
+    for worker in injection.pool.spec.workers:
+        peak_bytes = get_node(injection, worker.name)["statistics"].get("peak_memory_bytes", 0)
+        if peak_bytes > worker.memory_bytes:
+            message = f"{worker.name} has used {peak_bytes:.0f} of {worker.memory_bytes} bytes"
+            injection.history.add_violation("memory", message)
 
 
 def check_memory_fault(injection):
@@ -369,5 +456,6 @@ def list_rounds(pool):
     rounds = {f"aimed_{name}": partial(interrupt_procedure, procedure=name) for name in names}
     if pool.proxy:
         return rounds | {"frames": check_frames}
-    checks = check_drain, check_pause, check_memory_limit, check_yielding, check_memory_fault
+    checks = [check_drain, check_pause, check_memory_limit, check_termination, check_yielding]
+    checks += [check_memory_fault, *[check_full_link] * pool.has_link_control]
     return rounds | {check.__name__.removeprefix("check_"): check for check in checks}

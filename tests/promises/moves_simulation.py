@@ -61,6 +61,7 @@ class AimedInjector(FaultInjector):
         self.leaving_machines = set()
         self.pause_times_s = {}
         self.flip_counts = Counter()
+        self.has_excluded_worker = False
         self.damaged_disks = set()
         self.procedures = [
             *(self.drain, self.drain, self.pause, self.lower_memory, self.yield_cpu),
@@ -72,6 +73,17 @@ class AimedInjector(FaultInjector):
             *(self.reset_connections, self.damage_files, self.cancel_procedure),
         ]
         self.leader_faults = [self.kill, self.freeze, self.isolate, self.reset_connections]
+
+    @property
+    def has_active_fault(self):
+        return super().has_active_fault or self.has_excluded_worker
+
+    def heal_faults(self):
+        super().heal_faults()
+        for machine in (machine for machine, count in self.flip_counts.items() if count > 1):
+            machine.process.kill()
+            machine.start_process()
+        self.has_excluded_worker = False
 
     def start_fault(self, fault, machine, duration_s=None):
         """Without `duration_s`, the fault lasts until `heal_faults`."""
@@ -141,6 +153,7 @@ class AimedInjector(FaultInjector):
         if arrays := arrays or [loader.weights[key] for key in sorted(loader.weights)]:
             self._random.choice(arrays)[self._random.randrange(LAYER_BYTES)] ^= 1
             self.flip_counts[machine] += 1
+            self.has_excluded_worker |= self.flip_counts[machine] > 1
         return None
 
     def damage_files(self, machine):
@@ -270,10 +283,6 @@ class AimedPool(SimulatedPool):
         if is_alone and procedure in (faults.drain, faults.yield_cpu, faults.throttle):
             self._check_planned_move(self.counts["revocation"] - revocation_count)
         faults.heal_faults()
-        for machine, flip_count in faults.flip_counts.items():
-            if flip_count > 1:
-                machine.process.kill()
-                machine.start_process()
         self.record_event("all faults are healed")
 
     def _has_injected_all(self):
