@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 
+import hypothesis
 import pytest
 
 from layerpool.testbed.hosts.model_cache import create_synthetic_model
@@ -27,6 +28,15 @@ WORKER_MEMORY_BYTES = 400_000_000
 
 # Parallel tests fill the cores, and a worker would take them for its user's programs.
 os.environ.setdefault("LAYERPOOL_YIELD_CPU", "false")
+
+# Results must not depend on chance or on speed. `--hypothesis-profile default` draws new examples.
+hypothesis.settings.register_profile(
+    "repeatable",
+    derandomize=True,
+    deadline=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+)
+hypothesis.settings.load_profile("repeatable")
 
 
 @pytest.fixture(scope="session")
