@@ -6,11 +6,12 @@ from pathlib import Path
 
 import pytest
 
+from layerpool.models.reference import verify_streams
 from layerpool.models.registry import create_backend
 from layerpool.testbed.hosts.spec import WorkerSpec
 from tests.desktop.pool_helpers import BackgroundLoad, get_node, list_owners
 from tests.pool import test_checkpoint
-from tests.pool.test_checkpoint import MEMORY_BYTES, OpenStreams, assert_equal_to_reference
+from tests.pool.test_checkpoint import MEMORY_BYTES, OpenStreams, decode_tokens
 from tests.pool.test_outages import run_admin_command
 
 model, remove_weight_files = test_checkpoint.model, test_checkpoint.remove_weight_files
@@ -56,7 +57,7 @@ def test_streams_stay_exact_and_a_second_fault_excludes_the_worker(start_pool):
 
 
 @pytest.mark.long_running
-@pytest.mark.timeout(1800)  # the reference recomputes thousands of speculated tokens
+@pytest.mark.timeout(900)
 def test_checkpoint_streams_stay_exact_through_faults_and_the_exclusion(start_pool, model):
     pool = start_pool([WorkerSpec(f"desk-{index}", MEMORY_BYTES) for index in range(2)], model.path)
     last_layer = model.manifest.layer_count - 1
@@ -71,4 +72,10 @@ def test_checkpoint_streams_stay_exact_through_faults_and_the_exclusion(start_po
         pool.wait_until(lambda: name not in list_owners(pool.get_status()), "a cutover")
         streams.wait_for_tokens()
     pool.stop()
-    assert_equal_to_reference(streams, model)
+    # Speculation can yield thousands of tokens, and a prefill verifies them in one pass.
+    received = [
+        request | {"max_tokens": len(token_ids), "token_ids": token_ids}
+        for request, token_ids in zip(streams.requests, streams.token_ids, strict=True)
+    ]
+    assert verify_streams(model.path, received, process_count=4) == [None] * len(received)
+    assert streams.texts == [decode_tokens(model, token_ids) for token_ids in streams.token_ids]
