@@ -62,6 +62,8 @@ def test_every_stream_of_a_large_replay_resumes_before_the_stall_timeout():
     stalled = [r for r in interrupted if r.token_times_s[-1] < CRASH_S + MAX_DELIVERY_S]
     # The timeout counts from a stream's last token, so it can expire just before the run's end.
     timed_out = [r for r in stalled if "no token was generated" in (r.message or "")]
+    for record in timed_out:
+        assert record.end_s - record.token_times_s[-1] >= STALL_TIMEOUT_S - MAX_DELIVERY_S, record
     assert not [r.message for r in records if r.message and r not in timed_out]
     stalled_count = len(stalled)
     assert stalled_count < len(interrupted) / 2, "the replay is slower than the known issue"

@@ -39,12 +39,14 @@ def measure_slowdown(seed):
     return result
 
 
-@pytest.mark.xfail(  # seed 1 is so near the limit that unrelated changes decide its result
-    strict=False, raises=RecoveryTimeoutError, reason="journal/bugs/tight-pools-stay-slow.md"
+recovers_late = pytest.mark.xfail(
+    strict=True, raises=RecoveryTimeoutError, reason="journal/bugs/tight-pools-stay-slow.md"
 )
-def test_throughput_of_three_full_nodes_returns_after_a_slowdown():
-    for seed in (1, 7, 8):
-        result = measure_slowdown(seed)
-        assert not replace(result, recovery_s=None).is_missed, result
-        if result.recovery_s > cases.MAX_RECOVERY_S:
-            raise RecoveryTimeoutError(seed, result)
+
+
+@pytest.mark.parametrize("seed", [pytest.param(1, marks=recovers_late), 7, 8])
+def test_throughput_of_three_full_nodes_returns_after_a_slowdown(seed):
+    result = measure_slowdown(seed)
+    assert not replace(result, recovery_s=None).is_missed, result
+    if result.recovery_s > cases.MAX_RECOVERY_S:
+        raise RecoveryTimeoutError(result)
