@@ -99,7 +99,7 @@ class LedgerClient(Client):
         [generation] = await machine.admissions.admit_request(self.api, self._body, self._key)
         self.request_id, self._token_s = generation.request_id, pool.clock.now_s
         pool.checker.check_durability(self.request_id)
-        checker.record_admission(self)
+        checker.record_admission(self, machine)
         if (max_tokens := generation.record.request.max_tokens) != self._max_tokens:
             if not (is_limited or checker.may_have_limit(self.key_id, "max_tokens_per_day")):
                 pool.clock.fail("daily limit", f"{self.request_id} has max_tokens {max_tokens}")

@@ -3,6 +3,7 @@
 import contextlib
 import math
 from collections import Counter, defaultdict
+from itertools import chain
 from unittest import mock
 
 from msgspec.structs import astuple
@@ -44,6 +45,8 @@ class LedgerChecker:
         self._unstored_holders = defaultdict(set)  # the processes that got such grants
         self._confirmed_ids = set()  # of requests that a stored state has shown as confirmed
         self._covered_counts = Counter()  # of sent tokens that a stored state has covered
+        self._admissions = {}  # by request id: the gateway's process, and the time
+        self._unreachable_times_s = defaultdict(float)  # by coordinator name, the latest time
 
     @contextlib.contextmanager
     def observe_production_code(self):
@@ -86,8 +89,17 @@ class LedgerChecker:
 
     # Clients and leaders.
 
-    def record_admission(self, client):
+    def record_admission(self, client, machine):
         self._clients[client.request_id] = client
+        self._admissions[client.request_id] = machine.process, self._pool.clock.now_s
+
+    def record_unreachable_gateways(self):
+        """Record the coordinators whose reports an injected fault can block now."""
+        pool = self._pool
+        blocked_names = set(chain(*pool.network.blocked_pairs))
+        for machine in pool.coordinators:
+            if machine.process.is_frozen or machine.name in blocked_names:
+                self._unreachable_times_s[machine.name] = pool.clock.now_s
 
     def check_sent_count(self, request_id, token_count, is_background):
         self._sent_counts[request_id] = max(self._sent_counts[request_id], token_count)
@@ -238,11 +250,15 @@ class LedgerChecker:
             client = self._clients.get(request_id)
             if client and self._is_id_unconfirmed(request_id, client, old):
                 client.was_closed = True
+                self._pool.counts["unconfirmed_id"] += 1
             elif client and not client.may_lose_reservation and request_id not in self.exempt_ids:
                 self._fail("reservation", f"{request_id} was {old}, and is {new}")
 
     def _is_id_unconfirmed(self, request_id, client, state):
-        """Whether the ledger cannot know that a client has the id, by the checker's own records."""
+        """Whether a fault of the gateway has kept the ledger from learning that the id was sent."""
+        process, admitted_s = self._admissions[request_id]
+        if process.is_alive and self._unreachable_times_s[process.name] <= admitted_s:
+            return False
         has_started = self._granted_counts[request_id] or client.has_body
         is_confirmed = request_id in self._confirmed_ids
         return bool(state.grants) and not (has_started or is_confirmed or client.was_closed)

@@ -203,6 +203,7 @@ class LedgerPool(SimulatedPool):
     def _advance_clock(self):
         super()._advance_clock()
         self.ledger_checker.retire_limits()
+        self.ledger_checker.record_unreachable_gateways()
 
     def _check_recovery(self):
         checker = self.ledger_checker

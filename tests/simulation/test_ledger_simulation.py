@@ -51,6 +51,14 @@ def release_interrupted_requests(monkeypatch):
     replace_source(monkeypatch, RequestLedger, "_stop_unread_request", old_text, "False")
 
 
+def close_pending_requests_of_healthy_gateways(monkeypatch):
+    def close_request(ledger, request):
+        request.update_state(grants={})
+        request.set_phase(RequestPhase.CLOSED)
+
+    monkeypatch.setattr(RequestLedger, "_confirm_id", close_request)
+
+
 def resume_without_slot(monkeypatch):
     replace_source(monkeypatch, RequestLedger, "_assign_slots", "requests[:limit]", "requests")
 
@@ -95,6 +103,7 @@ def keep_idle_requests(monkeypatch):
         (charge_grant_after_end, "charge:"),
         (ignore_reservations, "daily limit:"),
         (release_interrupted_requests, "reservation:"),
+        (close_pending_requests_of_healthy_gateways, "reservation:"),
         (resume_without_slot, "concurrency:"),
         (cancel_after_end, "final state:"),
         (show_unstored_tokens, "retraction:"),
