@@ -50,6 +50,9 @@ MAX_OUTAGE_S = 60.0  # without any token, while the healthy workers hold the mod
 MAX_PLANNED_PAUSE_S = 3.0
 HOLD_TIMEOUT_S = 240.0
 STOP_TOLERANCE_S = 2.0
+MIN_LINK_BYTES_PER_S = 2e5  # a slower link can fail the peer tests, and then counts as cut
+ADMISSION_DELAY_S = 15.0  # after a fault that may justify a refusal
+DISRUPTIVE_FAULTS = ("restart_empty", "reset_connections", "isolate", "cut_link", "slow_link")
 
 
 class AimedInjector(FaultInjector):
@@ -72,6 +75,7 @@ class AimedInjector(FaultInjector):
             *(self.kill, self.freeze, self.freeze, self.isolate, self.cut_link, self.flip_bit),
             *(self.reset_connections, self.damage_files, self.cancel_procedure),
         ]
+        self.planned_moves = [self.drain, self.drain, self.yield_cpu, self.cancel_procedure]
         self.leader_faults = [self.kill, self.freeze, self.isolate, self.reset_connections]
 
     @property
@@ -91,6 +95,10 @@ class AimedInjector(FaultInjector):
         pool.record_event(f"FAULT {fault.__name__} of {machine.name} for {duration_s} s")
         pool.checker.record_fault()
         pool.counts[f"fault {fault.__name__}"] += 1
+        if fault.__name__ in DISRUPTIVE_FAULTS or machine in pool.coordinators:
+            pool.disruption_end_s = max(
+                pool.disruption_end_s, pool.clock.now_s + (duration_s or 999)
+            )
         if undo := fault(machine):
             undo = functools.partial(undo)
             self._undo_functions[undo] = fault.__name__
@@ -141,8 +149,10 @@ class AimedInjector(FaultInjector):
 
     def slow_link(self, machine):
         set_rate = functools.partial(self._pool.network.set_link_rate, machine.name)
-        set_rate(max(self._pool.link_bytes_per_s * self._random.choice([0.03, 0.1]), 5e4))
-        return lambda: set_rate(self._pool.link_bytes_per_s)
+        set_rate(rate := max(self._pool.link_bytes_per_s * self._random.choice([0.03, 0.1]), 5e4))
+        restore_rate = functools.partial(set_rate, self._pool.link_bytes_per_s)
+        is_cut = rate < MIN_LINK_BYTES_PER_S
+        return self._mark_absent(machine, restore_rate) if is_cut else restore_rate
 
     def flip_bit(self, machine):
         """Prefer weights that are being loaded. A second fault excludes the worker."""
@@ -231,6 +241,8 @@ class AimedPool(SimulatedPool):
         self._token_times_s = {}  # by client: its token count, and when it reached that
         self._last_token_s = self._last_fault_s = 0.0
         self.max_pause_s = self.max_outage_s = 0.0
+        self.disruption_end_s = math.inf
+        self.is_planned = generator.random() < 0.25  # all of its faults are planned moves
 
     def report_step(self, step, name=None):
         """`name` is that of the machine that the step is about."""
@@ -256,10 +268,13 @@ class AimedPool(SimulatedPool):
         machine = generator.choice(
             [machine, machine, self._subject, faults._select_worker(), *leaders]
         )
+        if self.is_planned and machine not in self.workers:
+            machine = faults._select_worker()
         is_worker = machine in self.workers
         is_held = is_worker and self._remaining_fault_count <= 3 and generator.random() < 0.45
         duration_s = None if is_held else generator.choice([0.3, 0.9, 0.9, 2.5, 2.5, 6, 12])
-        fault = generator.choice(faults.worker_faults if is_worker else faults.leader_faults)
+        worker_faults = faults.planned_moves if self.is_planned else faults.worker_faults
+        fault = generator.choice(worker_faults if is_worker else faults.leader_faults)
         faults.start_fault(fault, machine, duration_s)
         self._remaining_fault_count -= 1
         self._arm_trigger()
@@ -270,18 +285,18 @@ class AimedPool(SimulatedPool):
 
     def _inject_faults(self):
         faults = self.faults = AimedInjector(self, self._random)
-        self._subject, procedure = faults._select_worker(), self._random.choice(faults.procedures)
-        self._remaining_fault_count = fault_count = self._random.choice([0, 1, 2, 3, 5, 12, 12])
+        procedures = [faults.drain, faults.yield_cpu] if self.is_planned else faults.procedures
+        self._subject, procedure = faults._select_worker(), self._random.choice(procedures)
+        self._remaining_fault_count = self._random.choice([0, 1, 2, 3, 5, 12, 12])
         self.max_pause_s = self.max_outage_s = 0.0
-        revocation_count = self.counts["revocation"]
+        self.disruption_end_s = -math.inf
         faults.start_fault(procedure, self._subject)
         self._arm_trigger()
         self._run_load(self._has_injected_all, math.inf)
-        is_alone = fault_count == self._remaining_fault_count
         self._remaining_fault_count, self._armed_steps = 0, ()
         self._hold_faults()
-        if is_alone and procedure in (faults.drain, faults.yield_cpu, faults.throttle):
-            self._check_planned_move(self.counts["revocation"] - revocation_count)
+        self._check_planned_pauses()
+        self.is_planned, self.disruption_end_s = False, math.inf
         faults.heal_faults()
         self.record_event("all faults are healed")
 
@@ -328,16 +343,23 @@ class AimedPool(SimulatedPool):
         )
         return slot_count >= self.model.manifest.layer_count
 
-    def _check_planned_move(self, revocation_count):
+    def _check_planned_pauses(self):
+        """A preemption or a full cache pauses streams without any move."""
         preemption_count = sum(x.controller.scheduler.preemption_count for x in self.leaders)
-        has_room = self.memory_ratio >= 4 and self.settings.pipeline_count == 1
-        if preemption_count or not (has_room and self._can_healthy_workers_serve()):
-            return
-        self.counts["planned move alone"] += 1
-        if revocation_count:
-            self.clock.fail("planned move", f"it caused {revocation_count} revocations")
-        elif self.max_pause_s > MAX_PLANNED_PAUSE_S:
-            self.clock.fail("planned move", f"a stream paused for {self.max_pause_s:.1f} s")
+        if self.is_planned and self.settings.pipeline_count == 1 and not preemption_count:
+            self.counts["planned seed without a preemption"] += 1
+            if self.max_pause_s > MAX_PLANNED_PAUSE_S:
+                self.clock.fail("planned move", f"a stream paused for {self.max_pause_s:.1f} s")
+
+    def check_revocation(self, scheduler, reason):
+        if self.is_planned and self.faults and scheduler.admitted:
+            self.clock.fail("planned move", f"a revocation interrupts streams: {reason}")
+
+    def check_refusal(self, error):
+        """Whatever workers fail, leave or yield, the pool admits while the rest holds the model."""
+        is_settled = self.clock.now_s > self.disruption_end_s + ADMISSION_DELAY_S
+        if is_settled and self._can_healthy_workers_serve() and self.settings.pipeline_count == 1:
+            self.clock.fail("admission", repr(error))
 
     def _run_load(self, is_finished, duration_s):
         end_s = self.clock.now_s + duration_s
@@ -355,6 +377,7 @@ class AimedPool(SimulatedPool):
                 self._token_times_s[client], self._last_token_s = (client.token_count, now_s), now_s
         if not self._can_healthy_workers_serve():
             self._last_token_s = now_s
+            self.disruption_end_s = max(self.disruption_end_s, now_s)
         outage_s = now_s - max(self._last_token_s, self._last_fault_s)
         self.max_outage_s = max(self.max_outage_s, outage_s)
         if outage_s > MAX_OUTAGE_S:
@@ -405,6 +428,8 @@ def report_steps(monkeypatch, pool):
 
     def observe_plan(transitions, now_s, plan):
         pool.report_step("revocation write" if plan.is_revocation else "cutover write")
+        if plan.is_revocation and pool.settings.pipeline_count == 1:
+            pool.check_revocation(transitions._term.scheduler, transitions._failure_reason)
 
     def observe_assignment(node, assignment):
         if assignment.accepted_drafts:
@@ -434,6 +459,7 @@ def report_steps(monkeypatch, pool):
     observe_method(WorkerNode, "discard_corrupt_layer", report_on_worker("bad checksum"))
     observe_method(WeightLoader, "_start_download", report_on_worker("load start"))
     observe_method(WorkerNode, "add_layer", report_on_worker("load end"))
+    observe_method(pool.checker, "check_refused_request", pool.check_refusal)
     observe_method(pool.checker, "record_layer", lambda x, *_: pool.check_paused_worker(x))
 
 
