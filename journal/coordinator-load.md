@@ -228,3 +228,50 @@ Beside the flat profile above, the ledger's coordinator spent 7% on TLS handshak
 An admission that has waited for 1 s now lets newer ones pass. That has a test, but has not run at this size. The single run of the rehearsal had hidden this, since it needed only 30 admissions a second and no TLS.
 
 What stands in the way: a commit needs several iterations of a full loop, twice with five members. The ledger and the leaders need loops of their own.
+
+## Admission on saturated loops
+
+`benchmarks/admission_burst.py` reproduces the collapse on six cores. It has five real coordinators with etcd, HTTPS, the scenario's 300 keys and its start of 5,000 clients, 625 at a time.
+**The saturation is injected:** each iteration of each coordinator's loop sleeps for 50 ms. The length of an iteration on the 63 machines was not measured. Ten cheap workers serve short prompts,
+and stop strings bring each record to 3 KB. With real prompts, the rig's five pipelines limited the rate to about 13 new streams a second, which hid the ledger; a higher `MAX_PREFILL_TOKEN_COUNT` did not help.
+
+**The previous fix was not enough:** with it, 9 admissions a second reached a client. There were three causes.
+
+1. A commit takes 11 iterations (0.8 s), and had at most 120 keys, or about 35 admissions.
+2. A waiting admission resumed only once the whole log was stored, and the committer had then already taken its next batch.
+3. A handshake, the call and the commit together exceeded the client's 2.5 s. So nearly every attempt of the first round over five URLs failed, and cost a handshake, and often an admission and its deletion.
+   Of about 870 stored admissions in 40 s, under 400 reached a client. The handshakes also saturated the load generator.
+
+Admissions a second that reached a client in the first 40 s. The rows with three runs were alternated, with seeds 1 to 3. Tests ran on three other cores; steal time was not recorded.
+
+| Code | Admissions/s | Streams after 40 s | Median wait for the first token |
+| --- | --- | --- | --- |
+| Before | 8.6, 9.8, 9.8 | 331, 179, 103 | 19 to 28 s |
+| Commits of 500 keys | 10.6 | 387 | 21 s |
+| Also 128 unstored admissions, refilled after each commit | 13.5, 10.8, 12.8 | 487, 403, 471 | 19 to 20 s |
+| Only the client's timeouts | 22.0 | 801 | 13 s |
+| **All three** | **49.4, 47.6, 46.5** | 1,850, 1,804, 1,757 | 5 s |
+
+One run each, on nine cores:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Until 95% of the 5,000 streams run | 1,076 after 90 s, with 12,166 connections | 87 s, with 7,717 connections; 40 to 75 new streams a second from the tenth second on |
+| 100 ms in each iteration, for 60 s | 3.9 admissions/s, 225 streams | 27.0 admissions/s, 1,527 streams |
+
+Each run compared up to 200 streams with the reference, and all were exact. No lease expired.
+
+- **Commits.** etcd applies `--max-txn-ops` to each path through nested transactions, so `EtcdStore` nests groups of 110 writes. That needs no option on an existing etcd, and was tested on 3.4.23 and 3.5.16.
+  The commit is still one conditional revision. `MAX_BATCH_BYTES` is now the limit, at 64 admissions of this size; it stays, for slow links between members.
+- **The client.** Each timeout doubles the next one, and the first is three times the previous request's wait for its status, between 2.5 and 10 s. With doubling alone, the ledger stored about 1,400 admissions in the first 20 s,
+  for a window of 625 (with real prompts). The cost: after two frozen coordinators, a new request reaches a third after 7.5 s instead of 5 s. Resumes keep their timeouts.
+
+| Not built | Why |
+| --- | --- |
+| Interim responses (102) as a sign of life | They would also cover a client's first request, but aiohttp's read timeout does not cover a stalled upload, and proxies mishandle them. |
+| The committer on a thread with its own loop | It would cut 11 iterations to about 2, but the store's client shares its membership with the main loop. This is the next step for the rate. |
+| No pipeline on the ledger's coordinator; no search while admissions wait | The rig's injected load cannot measure either. |
+
+**Still open.** No loop time was saved, so the target of 0.6 cores is still missed, and nothing has run on separate machines. The rig has none of the real loops' long iterations, and did not reproduce their lapsed leases.
+Newer admissions pass older ones, so the longest wait was 64 s, and 24 of about 5,250 requests got a 503. A client with a fixed timeout of 2.5 s still collapses the rate (third row).
+By the code, periodic saves, which clients of background streams wait for, pause while the log has over 100 transactions, as it has throughout such a burst.
