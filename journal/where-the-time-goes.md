@@ -133,3 +133,8 @@ No request failed, and a sample of 21,766 tokens equalled the reference. One wai
 2. **The crash's pause is a load of weights.** The plan was chosen after 0.7 s, and activated after 8 s.
 3. **Hops and pauses are a third of the token gap after each fault**, against a fifth before. The plan after the crash had over 15 decode stages, several of one layer.
 4. **Steal time moves layers.** Eight of the eleven cutovers after the crash followed desk-17's changing speed.
+
+## Release 0.5.0
+
+Question: the planner, the leader and the scheduler have changed since that run, and both earlier runs had a machine with steal time. On machines that pass a longer
+test for it, does the pool keep 90% after the render, and reach 80% by generated tokens within 30 s? One machine's 128 GB cannot hold this pool.
