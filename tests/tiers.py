@@ -22,7 +22,7 @@ DIRECTORY_TIERS = {  # the default of all others is `unit`
 PROCESS_FIXTURES = {"cluster", "lan", "mount_disk", "start_pool"}
 # Other programs do not count, since libraries run some on their first use, such as `uname`.
 PROCESS_NAME_PREFIXES = ("etcd", "layerpool", "python")
-SIMULATED_TIMEOUT_S = 1800  # the longest tests compute for 350 s on a fast core
+SIMULATED_TIMEOUT_S = 1800  # the longest take 100 s on a free core, and 350 s on a shared one
 TESTS_DIRECTORY = Path(__file__).parent
 
 

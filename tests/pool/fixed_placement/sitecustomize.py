@@ -34,14 +34,21 @@ def fix_placement():
     def accept_sequence(policy, sequence):
         return policy.timing is not None and sequence.issued_length < sequence.prompt_route_end
 
-    PlannerAdapter.decide_placement = decide_fixed_placement
-    PlannerAdapter.count_pending_layers = lambda adapter, members: 0
-    PromptRoutePolicy.accepts_sequence = accept_sequence
-    assert hasattr(PrefillSelector, "_select_overflow")
-    PrefillSelector._select_overflow = lambda selector, backlog, rate: None
-    PrefixCache.get_retention_limit = lambda prefixes, used_token_count: sys.maxsize
-    interface.MIN_PROMPT_CACHE_TOKENS = 0
+    for owner, name, value in (
+        (PlannerAdapter, "decide_placement", decide_fixed_placement),
+        (PlannerAdapter, "count_pending_layers", lambda adapter, members: 0),
+        (PromptRoutePolicy, "accepts_sequence", accept_sequence),
+        (PrefillSelector, "_select_overflow", lambda selector, backlog, rate: None),
+        (PrefixCache, "get_retention_limit", lambda prefixes, used_token_count: sys.maxsize),
+        (interface, "MIN_PROMPT_CACHE_TOKENS", 0),
+    ):
+        if not hasattr(owner, name):
+            raise AttributeError(f"{owner.__name__} has no attribute {name}")
+        setattr(owner, name, value)
 
 
 if "coordinator" in sys.orig_argv:
-    fix_placement()
+    try:
+        fix_placement()
+    except (AttributeError, ImportError) as error:  # `site` would print it and continue
+        sys.exit(f"cannot fix the placement: {error}")
