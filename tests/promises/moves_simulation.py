@@ -6,6 +6,7 @@ Usage: python -m tests.promises.moves_simulation --help
 """
 
 import argparse
+import contextlib
 import dataclasses
 import functools
 import gc
@@ -31,10 +32,9 @@ from layerpool.simulation.clock import InvariantError
 from layerpool.simulation.store import STORE_HOST
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.weights.loader import WeightLoader
-from tests.simulation.drafts import add_drafts
+from tests.simulation import drafts, invariants, machines, model
 from tests.simulation.faults import FaultInjector
 from tests.simulation.machines import CoordinatorMachine, WorkerMachine
-from tests.simulation.model import FULL_LAYER_BYTES, LAYER_BYTES, Model, create_weights
 from tests.simulation.pool import STEP_S, SimulatedPool
 from tests.simulation.test_routes import randomize_routes
 
@@ -45,14 +45,23 @@ STEPS = (
     *("recovering", "fencing", "running", "fence report"),
     *("load start", "load end", "eviction", "bad checksum", "accepted draft", "assigned draft"),
 )
+RARE_STEPS = (  # every trigger has these
+    *("weights copying", "cache copying", "weights superseded", "cache superseded"),
+    *("bad checksum", "eviction"),
+)
 TRIGGER_TIMEOUT_S = 14.0
 MAX_OUTAGE_S = 60.0  # without any token, while the healthy workers hold the model
 MAX_PLANNED_PAUSE_S = 3.0
 HOLD_TIMEOUT_S = 240.0
 STOP_TOLERANCE_S = 2.0
+LARGE_SIZES = {"LAYER_BYTES": 800_000, "ENTRY_BYTES": 2048}  # each copy then takes seconds
 MIN_LINK_BYTES_PER_S = 2e5  # a slower link can fail the peer tests, and then counts as cut
 ADMISSION_DELAY_S = 15.0  # after a fault that may justify a refusal
 DISRUPTIVE_FAULTS = ("restart_empty", "reset_connections", "isolate", "cut_link", "slow_link")
+
+
+def is_large(seed):
+    return seed % 4 >= 2
 
 
 class AimedInjector(FaultInjector):
@@ -140,6 +149,8 @@ class AimedInjector(FaultInjector):
             machine.apply_limits()
 
         factor = self._random.choice([0.3, 0.5, 1.0])
+        if self._pool.is_planned:  # P5 does not bound the pauses of overlapping slowdowns
+            factor = 1.0
         set_yielding(True)
         return lambda: set_yielding(False)
 
@@ -161,7 +172,7 @@ class AimedInjector(FaultInjector):
         loader = machine.runtime.loader
         arrays = [download.sink.weights for download in loader.downloads.values()]
         if arrays := arrays or [loader.weights[key] for key in sorted(loader.weights)]:
-            self._random.choice(arrays)[self._random.randrange(LAYER_BYTES)] ^= 1
+            self._random.choice(arrays)[self._random.randrange(model.LAYER_BYTES)] ^= 1
             self.flip_counts[machine] += 1
             self.has_excluded_worker |= self.flip_counts[machine] > 1
         return None
@@ -213,19 +224,19 @@ class AimedPool(SimulatedPool):
         standby_mode = generator.choice([*["warm"] * 8, "weights", "off"])
         self.change_settings(pipeline_count=1, standby_mode=standby_mode, cutover_mode="reroute")
         self.change_settings(min_worker_count=worker_count)
-        self.model = Model(layer_count)
-        batch_s = generator.choice([0.15, 0.3]) / layer_count
+        self.model = model.Model(layer_count)
+        batch_s = generator.choice([0.15, 0.3]) * (1 + is_large(seed)) / layer_count
         self.layer_cost = LayerCost(batch_s, batch_s / generator.choice([10, 40]), 0.0)
         count = generator.choice([1, 2])
         self.coordinators = [CoordinatorMachine(self, f"coordinator-{i}") for i in range(count)]
         self.memory_ratio = generator.choice([1.4, 1.8, 2.5, 4, 7])
-        mean_bytes = self.memory_ratio * layer_count * FULL_LAYER_BYTES / worker_count
+        mean_bytes = self.memory_ratio * layer_count * model.FULL_LAYER_BYTES / worker_count
         memory_sizes = [int(mean_bytes * generator.uniform(0.6, 1.4)) for _ in range(worker_count)]
-        while sum(size // FULL_LAYER_BYTES for size in memory_sizes) < layer_count:
-            memory_sizes[generator.randrange(worker_count)] += FULL_LAYER_BYTES
+        while sum(size // model.FULL_LAYER_BYTES for size in memory_sizes) < layer_count:
+            memory_sizes[generator.randrange(worker_count)] += model.FULL_LAYER_BYTES
         if self.memory_ratio >= 4 and generator.random() < 0.3:
             self.change_settings(pipeline_count=2)
-        self.link_bytes_per_s = generator.choice([2e5, 5e5, 2e6])
+        self.link_bytes_per_s = generator.choice([4e5, 8e5] if is_large(seed) else [2e5, 5e5, 2e6])
         disk_ratio = generator.choice([1, 1, 100])
         self.workers = []
         for index, size in enumerate(memory_sizes):
@@ -235,6 +246,8 @@ class AimedPool(SimulatedPool):
             self.workers.append(worker)
         self.machines = {machine.name: machine for machine in self.coordinators + self.workers}
         self._client_count = generator.randint(2, 6)
+        for machine in self.coordinators:  # they supply all weights at the start
+            self.network.set_link_rate(machine.name, 1e7)
         self._armed_steps = ()
         self._remaining_fault_count = 0
         self._subject = None  # of the procedure
@@ -255,7 +268,8 @@ class AimedPool(SimulatedPool):
     def _arm_trigger(self):
         self._last_fault_s = self.clock.now_s
         if self._remaining_fault_count:
-            self._armed_steps = self._random.sample(STEPS, 2 + self._remaining_fault_count)
+            step_count = 1 + self._remaining_fault_count // 3
+            self._armed_steps = [*RARE_STEPS, *self._random.sample(STEPS, step_count)]
 
     def _inject_aimed_fault(self, step, name):
         generator, faults = self._random, self.faults
@@ -280,8 +294,11 @@ class AimedPool(SimulatedPool):
         self._arm_trigger()
 
     def _start_pool(self):
-        super()._start_pool()
-        self._run_load(lambda: False, self._random.uniform(6, 14))
+        for machine in self.machines.values():
+            machine.start_process()
+        self._add_clients()
+        self._wait_until("liveness", HOLD_TIMEOUT_S, self._find_start_delay)
+        self._run_load(lambda: False, self._random.uniform(6, 14) * (1 + is_large(self.seed)))
 
     def _inject_faults(self):
         faults = self.faults = AimedInjector(self, self._random)
@@ -336,7 +353,7 @@ class AimedPool(SimulatedPool):
     def _can_healthy_workers_serve(self):
         faults = self.faults
         slot_count = sum(
-            machine.memory_bytes // FULL_LAYER_BYTES
+            machine.memory_bytes // model.FULL_LAYER_BYTES
             for machine in self.workers
             if not faults
             or (not faults.absent_machines[machine] and faults.flip_counts[machine] < 2)
@@ -397,7 +414,7 @@ class AimedPool(SimulatedPool):
         super()._check_recovery()
         if self.faults.flip_counts:
             self._wait_until("scrubbing", 45, self._find_changed_weights)
-        weights = {create_weights(layer) for layer in range(self.model.manifest.layer_count)}
+        weights = {model.create_weights(layer) for layer in range(self.model.manifest.layer_count)}
         for machine in (x for x in self.workers if x not in self.faults.damaged_disks):
             for name, content in machine.disk.files.items():
                 if name.endswith(".bin") and bytes(content.data) not in weights:
@@ -406,7 +423,7 @@ class AimedPool(SimulatedPool):
     def _find_changed_weights(self):
         for machine in (machine for machine in self.workers if machine.runtime):
             for layer, weights in machine.runtime.loader.weights.items():
-                if weights.tobytes() != create_weights(layer):
+                if weights.tobytes() != model.create_weights(layer):
                     return f"{machine.name} keeps changed weights of layer {layer}"
         return None
 
@@ -422,7 +439,7 @@ def report_steps(monkeypatch, pool):
         monkeypatch.setattr(owner, name, call_method)
 
     def observe_move(table, move, state):
-        if state is not move.state or not hasattr(move, "is_reported"):
+        if state is not move.state or state.value == "copying" or not hasattr(move, "is_reported"):
             move.is_reported = True
             pool.report_step(f"{move.content.value} {state.value}", move.destination.name)
 
@@ -463,27 +480,42 @@ def report_steps(monkeypatch, pool):
     observe_method(pool.checker, "record_layer", lambda x, *_: pool.check_paused_worker(x))
 
 
-def run_pool(pool):
+def enlarge_model(monkeypatch):
+    full_bytes = LARGE_SIZES["LAYER_BYTES"] + model.MAX_CONTEXT_TOKENS * LARGE_SIZES["ENTRY_BYTES"]
+    for module in (model, machines, invariants):
+        for name, value in (LARGE_SIZES | {"FULL_LAYER_BYTES": full_bytes}).items():
+            monkeypatch.setattr(module, name, value, raising=False)
+    monkeypatch.setattr(machines.ExactHost, "get_total_memory_bytes", lambda host: 2**28)
+
+
+@contextlib.contextmanager
+def create_pool(seed):
     """Odd seeds have drafts. One seed in five overrides the planner's routes."""
+    model.create_weights.cache_clear()
+    drafts.generate_reference.cache_clear()
     with pytest.MonkeyPatch.context() as monkeypatch:
+        if is_large(seed):
+            enlarge_model(monkeypatch)
+        pool = AimedPool(seed)
         report_steps(monkeypatch, pool)
-        if pool.seed % 5 == 0:
+        if seed % 5 == 0:
             randomize_routes(monkeypatch, pool)
-        if pool.seed % 2:
-            add_drafts(monkeypatch, pool)
-        pool.run()
+        if seed % 2:
+            drafts.add_drafts(monkeypatch, pool)
+        yield pool
 
 
 def run_seed(seed):
     """Return the seed, its failure or None, and its counters."""
-    pool, failure = AimedPool(seed), None
-    try:
-        run_pool(pool)
-    except InvariantError as error:
-        failure = str(error)
-    except Exception as error:
-        frame = traceback.extract_tb(error.__traceback__)[-1]
-        failure = f"crash: {error!r} in {frame.name}, {frame.filename}:{frame.lineno}"
+    failure = None
+    with create_pool(seed) as pool:
+        try:
+            pool.run()
+        except InvariantError as error:
+            failure = str(error)
+        except Exception as error:
+            frame = traceback.extract_tb(error.__traceback__)[-1]
+            failure = f"crash: {error!r} in {frame.name}, {frame.filename}:{frame.lineno}"
     faults = [event.split()[2] for event in pool.events if " FAULT " in event]
     pool.counts[f"outage below {int(pool.max_outage_s // 15 + 1) * 15} s"] += 1
     return seed, failure and f"{failure}; {' '.join(faults)}", pool.counts
@@ -515,11 +547,11 @@ def main():
     if options.replay is None:
         seeds = range(options.first_seed, options.first_seed + options.seeds)
         return min(run_seeds(seeds, options.jobs), 1)
-    pool = AimedPool(options.replay)
-    try:
-        run_pool(pool)
-    finally:
-        print("\n".join(pool.events), flush=True)
+    with create_pool(options.replay) as pool:
+        try:
+            pool.run()
+        finally:
+            print("\n".join(pool.events), flush=True)
     return 0
 
 
