@@ -8,6 +8,7 @@ import argparse
 import asyncio
 import itertools
 import json
+import os
 import random
 import subprocess
 import sys
@@ -20,12 +21,13 @@ from layerpool.testbed.hosts.launcher import raise_file_limit
 from layerpool.testbed.hosts.model_cache import create_synthetic_model
 from tests.promises.__main__ import FORBIDDEN_LOG_TEXTS
 from tests.promises.history import History, get_time_s
-from tests.promises.ledger import faults, store_faults
+from tests.promises.ledger import faults, outage_faults, store_faults
 from tests.promises.ledger.client import Client
 from tests.promises.ledger.load import Load
 from tests.promises.ledger.pool import MODEL, HookedPool
 
-COORDINATOR_COUNTS = {"failover": 3, "sqlite": 1, "restores": 3}
+COORDINATOR_COUNTS = {"failover": 3, "sqlite": 1, "restores": 3, "outages": 3}
+DISK_BYTES = 1_000_000_000  # with root, of each host in the suites that fill a disk
 AUDITED_OBJECT_COUNT = 30  # of each fault, after the last restart
 
 
@@ -39,24 +41,40 @@ def list_faults(suite, pool, generator):
         pairs = zip(shuffle_items(faults.STEP_PATTERNS), itertools.cycle(shuffle_items(methods)))
         return [partial(faults.interrupt_step, step=step, method=method) for step, method in pairs]
 
-    selection = [partial(faults.inject_store_errors)]
+    link_methods = faults.LINK_METHODS if pool.has_link_control else ()
+    outages = [
+        partial(outage_faults.inject_store_errors),
+        partial(outage_faults.advance_days),
+        partial(outage_faults.lose_workers_and_ledger),
+        *(
+            partial(outage_faults.fill_ledger_disk, is_killed=x)
+            for x in (False, True)
+            if pool.disk_bytes
+        ),
+    ]
+    restores = [
+        partial(store_faults.run_trial),
+        *(partial(store_faults.boot_old_images, is_kept=x) for x in (False, True)),
+        *(
+            partial(store_faults.replace_pool, step=x)
+            for x in generator.sample(store_faults.RESTORE_STEPS, 2)
+        ),
+    ]
     if suite == "failover":
-        link_methods = faults.LINK_METHODS if pool.has_link_control else ()
-        return shuffle_items(selection + pair_steps([*faults.METHODS, *link_methods]))
-    selection.append(partial(store_faults.run_trial))
-    selection += [partial(store_faults.boot_old_images, is_kept=x) for x in (False, True)]
-    for step in generator.sample(store_faults.RESTORE_STEPS, 2):
-        selection.append(partial(store_faults.replace_pool, step=step))
+        return pair_steps([*faults.METHODS, *link_methods])
     if suite == "sqlite":
-        selection.append(partial(store_faults.boot_image_without_results))
-        return shuffle_items(selection) + pair_steps(["kill", "kill", "freeze"])
-    selection.append(partial(store_faults.boot_old_majority))
-    for step in generator.sample(list(faults.STEP_PATTERNS), 2):
-        selection.append(partial(faults.restart_at_step, step=step))
-    for step in faults.TAKEOVER_PATTERNS:
-        method = generator.choice(["kill", "freeze"])
-        selection.append(partial(faults.interrupt_takeover, step=step, method=method))
-    return shuffle_items(selection)
+        selection = [*outages, *restores, partial(store_faults.boot_image_without_results)]
+        return shuffle_items(selection + pair_steps(["kill", "kill", "freeze"])[:5])
+    if suite == "restores":
+        steps = generator.sample(list(faults.STEP_PATTERNS), 3)
+        restarts = [partial(faults.restart_at_step, step=step) for step in steps]
+        losses = map(partial, [store_faults.boot_old_majority, store_faults.lose_majority_disks])
+        return shuffle_items([*restores, *restarts, *losses])
+    for step, method in itertools.product(faults.TAKEOVER_PATTERNS, ["kill", "freeze"]):
+        outages.append(partial(faults.interrupt_takeover, step=step, method=method))
+    outages += [partial(outage_faults.freeze_majority, includes_ledger=x) for x in (False, True)]
+    outages += [partial(outage_faults.saturate_ledger_link)] if link_methods else []
+    return shuffle_items([*outages, partial(outage_faults.repeat_freezes)])
 
 
 def get_fault_name(fault):
@@ -128,7 +146,14 @@ def run_suite(options):
     with tempfile.TemporaryDirectory() as directory, (output_directory / "calls").open("w") as file:
         create_synthetic_model(model_path := Path(directory, "model"), MODEL)
         count = COORDINATOR_COUNTS[options.suite]
-        with HookedPool(model_path, Path(directory, "pool"), output_directory, count) as pool:
+        has_tmpfs = os.geteuid() == 0 and options.suite in ("sqlite", "outages")
+        arguments = (
+            Path(directory, "pool"),
+            output_directory,
+            count,
+            DISK_BYTES if has_tmpfs else None,
+        )
+        with HookedPool(model_path, *arguments) as pool:
             pool.wait_until_ready()
             client = asyncio.run(record_suite(pool, history, file, options))
             check_stored_entries(pool.read_store(), client)

@@ -30,7 +30,7 @@ async def upload_file(load, key, data):
         form = aiohttp.FormData({"purpose": "batch"})
         form.add_field("file", data, filename="input.jsonl")
         reply = await load.client.send_call("POST", "/v1/files", key.secret, data=form)
-        if reply.is_answered:
+        if reply.is_answered and not (reply.status == 507 and load.has_full_disk):
             require_promise(reply.status == 200, "files", f"an upload: {reply}")
             return reply.decode_body()["id"]
         await asyncio.sleep(RETRY_DELAY_S)
@@ -254,6 +254,9 @@ async def run_revoked_batch(load):
         for name in (name for name in results if batch[f"{name}_file_id"]):
             path = f"/admin/keys/{key.id}/files/{batch[f'{name}_file_id']}/content"
             reply = await client.repeat_call("GET", path, client.admin_key)
+            while reply.status == 403 and reply.url in load.faulty_urls:  # it lacks the revocation
+                await asyncio.sleep(RETRY_DELAY_S)
+                reply = await client.repeat_call("GET", path, client.admin_key)
             require_promise(reply.status == 200, "batches", f"a revoked key's results: {reply}")
             results[name] = list(map(json.loads, reply.body.splitlines()))
         check_batch_results(batch, lines, *results.values())

@@ -100,7 +100,7 @@ class Client:
         self._log_file = log_file
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, force_close=True),
-            timeout=aiohttp.ClientTimeout(total=None, sock_connect=1.0),
+            timeout=aiohttp.ClientTimeout(total=None, sock_connect=3.0),
             read_bufsize=2**22,
         )
 
@@ -118,10 +118,11 @@ class Client:
         reply = Reply(f"{method} {path}", url or self.generator.choice(self.urls), get_time_s())
         headers = {"Authorization": f"Bearer {secret}"}
         is_unanswered = method != "GET"
+        status_timeout_s = CALL_TIMEOUT_S if is_unanswered else min(2 * silence_s, CALL_TIMEOUT_S)
         self.unanswered_write_count += is_unanswered
         try:
             pending = self.session.request(method, reply.url + path, headers=headers, **options)
-            async with await asyncio.wait_for(pending, CALL_TIMEOUT_S) as response:
+            async with await asyncio.wait_for(pending, status_timeout_s) as response:
                 reply.status, reply.answered_s = response.status, get_time_s()
                 self.unanswered_write_count -= is_unanswered
                 is_unanswered = False

@@ -15,6 +15,7 @@ from tests.promises.ledger.batch_clients import (
 from tests.promises.ledger.client import require_promise
 from tests.promises.ledger.request_clients import (
     run_background_response,
+    run_conversation,
     run_foreign_calls,
     run_stream,
 )
@@ -43,7 +44,9 @@ TAKEOVER_PATTERNS = {"claim": "put control/ledger", "fence": "put ledger/head"}
 ETCD_SIGNALS = {"kill_etcd": signal.SIGKILL, "freeze_etcd": signal.SIGSTOP}
 DISK_METHODS = ("kill", "empty_disk", "old_disk")
 METHODS = (*DISK_METHODS, "freeze", "short_freeze", "terminate", *ETCD_SIGNALS)
-LINK_METHODS = ("power_loss", "isolate", "isolate_outbound", "cut_coordinators", "cut_one_link")
+PARTIAL_METHODS = ("cut_one_link", "cut_workers")  # the other coordinators may refuse requests too
+ISOLATION_METHODS = ("isolate", "isolate_outbound", "isolate_inbound", "cut_coordinators")
+LINK_METHODS = ("power_loss", *ISOLATION_METHODS, *PARTIAL_METHODS)
 SHORT_HOLD_S, HOLD_S, LONG_HOLD_S = 2.5, 7.0, 20.0
 MAX_PAUSE_S = 17.0  # the longest one that docs/guarantees.md has for one coordinator
 RECOVERY_TIMEOUT_S = 60.0
@@ -68,6 +71,7 @@ async def start_clients(load):
     load.start_clients(2, run_batch, batch_key, 80)
     load.start_clients(1, run_file, batch_key)
     load.start_clients(1, run_revoked_batch)
+    load.start_clients(1, run_conversation, await load.add_key("conversations"))
     load.start_clients(1, run_foreign_calls, stream_key, response_key)
     load.start_task(run_batch_command(load, await load.add_key("command")))
     load.start_clients(3, run_stream, daily_key)
@@ -106,9 +110,11 @@ def list_cut_pairs(pool, generator, host, method):
     peers = {
         "power_loss": None,
         "cut_coordinators": others,
+        "cut_workers": [worker.name for worker in pool.spec.workers],
         "cut_one_link": generator.sample(others, min(len(others), 1)),
     }.get(method, pool.spec.host_names)
-    return pool.list_partition_pairs(host, peers, is_one_way=method == "isolate_outbound")
+    pairs = pool.list_partition_pairs(host, peers, is_one_way=method.endswith("bound"))
+    return {pair[::-1] for pair in pairs} if method == "isolate_inbound" else pairs
 
 
 async def apply_method(pool, load, host, method, hold_s):
@@ -131,7 +137,7 @@ async def apply_method(pool, load, host, method, hold_s):
             load.client.history.add_violation("crash", f"{host} has not stopped at SIGTERM")
     if method in LINK_METHODS:
         pairs = list_cut_pairs(pool, load.generator, host, method)
-        load.faulty_urls.update(pool.urls if method == "cut_one_link" else ())
+        load.faulty_urls.update(pool.urls if method in PARTIAL_METHODS else ())
         await asyncio.to_thread(pool.set_blocked_pairs, pairs)
     if is_killed := method in (*DISK_METHODS, "power_loss", "terminate"):
         load.killed_urls.add(pool.get_url(host))
@@ -170,7 +176,9 @@ async def interrupt_step(pool, load, step, method):
     load.client.log_event(f"{method} of {host} for {hold_s:g} s")
     urls = [url for url in pool.urls if url != pool.get_url(host)] or pool.urls
     for key in burst_keys:
-        load.start_task(send_burst(load, key, urls, is_replicated and method != "cut_one_link"))
+        load.start_task(
+            send_burst(load, key, urls, is_replicated and method not in PARTIAL_METHODS)
+        )
     await apply_method(pool, load, host, method, hold_s)
     await load.finish_clients()
     pauses_s = {kind: round(x, 1) for kind, x in load.pauses_s.items() if x > MAX_PAUSE_S}
@@ -215,11 +223,3 @@ def kill_coordinators(pool, load):
     for action in pool.pause_host, pool.kill_host:
         for host in pool.spec.coordinator_names:
             action(host)
-
-
-async def inject_store_errors(pool, load):
-    await start_clients(load)
-    load.faulty_urls.update(pool.urls)
-    (pool.hook_directory / "errors").touch()
-    await asyncio.sleep(LONG_HOLD_S)
-    (pool.hook_directory / "errors").unlink()

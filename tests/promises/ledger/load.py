@@ -18,6 +18,7 @@ class Load:
     def __init__(self, client):
         self.client, self.generator = client, client.generator
         self.is_sending = True  # else the clients only read
+        self.has_full_disk = False
         self.keys = []
         self.audits = []  # coroutine functions that read an object again
         self.faulty_urls = set()

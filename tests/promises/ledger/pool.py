@@ -28,14 +28,17 @@ TRIGGER_TIMEOUT_S = 20.0
 class HookedPool(FaultyPool):
     """Without root, it has no link faults."""
 
-    def __init__(self, model_path, state_directory, log_directory, coordinator_count):
+    def __init__(
+        self, model_path, state_directory, log_directory, coordinator_count, disk_bytes=None
+    ):
         workers = (WorkerSpec(f"desk-{i}", RUNTIME_ALLOWANCE_BYTES + 10**8) for i in range(2))
         link_bytes_per_s = 125e6 if os.geteuid() == 0 else None
         spec = PoolSpec(model_path, tuple(workers), coordinator_count, link_bytes_per_s)
-        super().__init__(spec, state_directory, log_directory, disk_bytes=None)
+        super().__init__(spec, state_directory, log_directory, disk_bytes)
         self.hook_directory = state_directory / "hooks"
         self.hook_directory.mkdir(parents=True)
         self._is_token_omitted = False
+        self.set_clock_offset(0)
 
     def _get_coordinator_arguments(self, host):
         arguments = super()._get_coordinator_arguments(host)
@@ -58,6 +61,10 @@ class HookedPool(FaultyPool):
 
     def get_url(self, host):
         return self.network.endpoints[host].url
+
+    def set_clock_offset(self, offset_s):
+        (path := self.hook_directory / "next-clock-offset").symlink_to(str(offset_s))
+        path.rename(self.hook_directory / "clock-offset")
 
     def set_trigger(self, pattern, moment, hosts):
         """`pattern` matches "put KEY" or "delete KEY", and `moment` is before or after."""

@@ -37,8 +37,9 @@ class Stream:
 
     def __init__(self, load, key, body):
         self.load, self.key, self.body = load, key, body
-        self.request_id = None
+        self.request_id = self.last_url = None
         self.choices = [[] for _ in range(body["n"])]
+        self.may_be_shortened = bool(key.daily_limit)
         self.times_s = []  # of each new chunk
 
     def add_chunks(self, reply, cursors):
@@ -59,7 +60,7 @@ class Stream:
             indexes[choice["index"]] += 1
         is_done = bool(reply.events) and reply.events[-1][1] == "[DONE]"
         for chunks in self.choices if is_done else ():
-            is_whole = self.key.daily_limit or len(chunks) == self.body["max_tokens"]
+            is_whole = self.may_be_shortened or len(chunks) == self.body["max_tokens"]
             has_end = chunks and chunks[-1]["choices"][0]["finish_reason"] == "length"
             require_promise(is_whole and has_end, "P2", f"an early [DONE]: {reply}")
         return is_done
@@ -69,7 +70,11 @@ class Stream:
         offset = self.load.generator.choice([1, 1, 6])
         cursors = [max(len(chunks) - offset, -1) for chunks in self.choices]
         path = f"/v1/streams/{self.request_id}?starting_after={','.join(map(str, cursors))}"
-        reply = await self.load.client.send_call("GET", path, self.key.secret, silence_s=silence_s)
+        urls = [url for url in self.load.client.urls if url != self.last_url]
+        self.last_url = self.load.generator.choice(urls or self.load.client.urls)
+        reply = await self.load.client.send_call(
+            "GET", path, self.key.secret, self.last_url, silence_s
+        )
         require_promise(reply.status in (None, 200, 503), "durability", f"a resume: {reply}")
         self.load.client.counts["resumes"] += reply.status == 200
         return reply, self.add_chunks(reply, cursors)
@@ -95,7 +100,7 @@ async def run_stream(load, key, max_tokens=400, prompt_count=30, url=None, max_c
         record_refusal(load, key, reply, prompt_count, body["n"] * output_count)
         return first
     stream = Stream(load, key, body)
-    stream.request_id = reply.request_id
+    stream.request_id, stream.last_url = reply.request_id, reply.url
     is_done, is_reserved = stream.add_chunks(reply, [-1] * body["n"]), bool(reply.events)
     if stream.times_s:
         key.intervals.append(
@@ -171,8 +176,9 @@ async def run_background_response(load, key, max_tokens=500):
         record_refusal(load, key, reply, len(prompt), max_tokens * (reply.ending == "timeout"))
         return
     path, replies, events = f"/v1/responses/{reply.request_id}", [], []
-    key.response_paths.append(path)
     action, deletion_s = generator.choice(["none", "none", "cancel", "delete"]), float("inf")
+    if action != "delete":  # a repeated deletion cannot tell whose response is gone
+        key.response_paths.append(path)
 
     async def change_response():
         nonlocal action, deletion_s
@@ -237,3 +243,30 @@ async def run_foreign_calls(load, key, owner_key):
 
     for path in owner_key.response_paths[-1:]:
         await asyncio.gather(*(send_call(method, path + suffix) for method, suffix in calls))
+
+
+async def run_conversation(load, key):
+    """Send two chained responses without streaming."""
+    client, generator, messages, previous_id = load.client, load.generator, [], None
+    for _ in range(2):
+        text, seed = f"question {generator.getrandbits(40)}", generator.getrandbits(60)
+        messages.append({"role": "user", "content": text})
+        prompt, max_tokens = (
+            client.model.tokenizer.encode_chat(messages),
+            generator.randint(16, 100),
+        )
+        body = {"input": text, "seed": seed, "max_output_tokens": max_tokens, **SAMPLING_FIELDS}
+        body["previous_response_id"] = previous_id
+        reply = await client.send_call("POST", "/v1/responses", key.secret, json=body)
+        if reply.status != 200 or reply.ending != "complete":
+            reply.status = None if reply.status == 200 else reply.status
+            record_refusal(load, key, reply, len(prompt), max_tokens)
+            return
+        response = reply.decode_body()
+        key.add_usage(len(prompt), max_tokens)
+        client.record_output(previous_id := response["id"], prompt, seed, response["token_ids"])
+        require_promise(len(response["token_ids"]) == max_tokens, "P2", f"too short: {reply}")
+        messages.append(
+            {"role": "assistant", "content": response["output"][0]["content"][0]["text"]}
+        )
+    client.counts["conversations"] += 1

@@ -134,6 +134,21 @@ async def boot_old_majority(pool, load):
     await require_key_status(load, revoked_key, 401)
 
 
+async def lose_majority_disks(pool, load):
+    """Two coordinators return with an old and an empty disk. The third keeps running."""
+    client, names = load.client, pool.spec.coordinator_names
+    await start_long_requests(load)
+    images = await asyncio.to_thread(save_disks, pool, "images")
+    await asyncio.sleep(3)
+    client.restore_times_s.append(get_time_s())
+    first, second, third = load.generator.sample(names, 3)
+    for action in pool.pause_host, pool.kill_host:
+        for host in first, second:
+            action(host)
+    start_on_disks(pool, {first: images[first], second: None})
+    await client.repeat_call("GET", "/v1/batches", client.admin_key, url=pool.get_url(third))
+
+
 async def boot_image_without_results(pool, load):
     """The image lacks only the results of a batch, which its client has downloaded."""
     key = await load.add_key("batches")
@@ -154,9 +169,8 @@ async def boot_image_without_results(pool, load):
     await load.report_violations(require_refusals(load, key, pool.urls))
     faults.kill_coordinators(pool, load)
     start_on_disks(pool, disks)
-    await asyncio.to_thread(
-        pool.confirm_store, "--replace"
-    )  # if the workers have followed the image
+    # If the workers have followed the image, the later faults need this.
+    await asyncio.to_thread(pool.confirm_store, "--replace")
 
 
 async def replace_pool(pool, load, step):

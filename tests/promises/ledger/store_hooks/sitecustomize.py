@@ -2,6 +2,7 @@
 
 `trigger.json` stops the first process whose commit matches it, and is renamed to `fired-HOST`.
 While `errors` exists, calls fail as after a timeout: a commit is dropped, applied or delayed.
+The target of the link `clock-offset` is the seconds by which the wall clock is ahead.
 """
 
 import asyncio
@@ -11,8 +12,10 @@ import os
 import random
 import re
 import signal
+import time
 from pathlib import Path
 
+from layerpool import environment
 from layerpool.store.etcd import EtcdStore
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore
@@ -72,6 +75,11 @@ def wrap_read(read):
     return read_with_faults
 
 
+def get_shifted_time_s(_):
+    return time.time() + int(os.readlink(DIRECTORY / "clock-offset"))
+
+
+type(environment.ENVIRONMENT.get()).get_unix_time_s = get_shifted_time_s
 for store_class in EtcdStore, SqliteStore:
     store_class.commit = wrap_commit(store_class.commit)
     store_class.get = wrap_read(store_class.get)
