@@ -30,6 +30,7 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [Second copies go to the last layers first](second-copies.md)
 - [Standbys that finish, and recoveries that use them](standbys-that-finish.md)
 - [Cache that a short wait saves](saved-cache.md)
+- [The pause after a switch returns](return-from-an-outage.md)
 - [A replay, and the copies that avoid one](replay.md)
 - [Which node a failure is blamed on](failure-detection.md)
 - [Slow is not dead](silent-workers.md)

@@ -5,13 +5,13 @@ from layerpool.models.interface import RowOptions, SamplingParameters
 from layerpool.planner.interface import PipelineTiming
 from layerpool.protocol.measurements import LayerCost
 from layerpool.scheduler.budget import Budget
-from layerpool.scheduler.builder import MAX_MICROBATCH_BYTES
+from layerpool.scheduler.builder import MAX_MICROBATCH_BYTES, STANDBY_LAG_TOKENS
 from layerpool.scheduler.issuer import MAX_READY_DELAY_S
 from layerpool.transport.connection import MAX_SEND_BUFFER_BYTES
 from layerpool.transport.frames import MAX_HEADER_BYTES, MAX_PAYLOAD_BYTES
 from layerpool.worker.node import MAX_QUEUED_MICROBATCH_COUNT
 from tests.scheduler import pipeline as pipeline_module
-from tests.scheduler.pipeline import Pipeline, change_capacity, start_streams
+from tests.scheduler.pipeline import LAYER_COUNT, Pipeline, change_capacity, start_streams
 
 pytestmark = pytest.mark.simulated
 
@@ -117,3 +117,29 @@ def test_slow_stage_keeps_its_microbatch_count_if_a_merge_gains_almost_nothing()
     change_capacity(pipeline.scheduler, timing=PipelineTiming(cost, 13, 21, 0, 0, 0))
     pipeline.run_step()
     assert pipeline.scheduler.budget.microbatch_count == count > 2
+
+
+def reissue_streams(lag_token_count):
+    """Return the microbatches after a fence at which each of 60 streams lacks so many entries."""
+    pipeline = Pipeline()
+    scheduler = pipeline.scheduler
+    streams = start_streams(pipeline, 60, prompt_length=100, max_tokens=5000)
+    lengths = {stream.sequence_id: stream.committed_length - lag_token_count for stream in streams}
+    scheduler.discard_microbatches()
+    scheduler.resume_sequences(pipeline.now_s, [(LAYER_COUNT, lengths)], [])
+    batches = pipeline.issue_microbatches()
+    pipeline.now_s += MAX_READY_DELAY_S
+    batches += pipeline.issue_microbatches()
+    assert {sequence for batch in batches for sequence in batch.sequences} == set(streams)
+    return batches
+
+
+def test_decode_rows_of_many_tokens_count_against_the_budget():
+    """One microbatch with all of them would occupy one stage at a time, and block all others."""
+    usual_token_count = max(len(batch.token_ids) for batch in reissue_streams(0))
+    token_count = max(len(batch.token_ids) for batch in reissue_streams(20))
+    assert token_count <= usual_token_count + 21
+
+
+def test_lag_of_a_warm_standby_adds_no_microbatch():
+    assert len(reissue_streams(STANDBY_LAG_TOKENS)) == len(reissue_streams(0))

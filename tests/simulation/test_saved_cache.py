@@ -3,8 +3,11 @@
 import pytest
 
 from layerpool.leader import returned_cache
+from layerpool.leader.failures import RETURN_DURATION_S
 from layerpool.protocol.measurements import LayerCost
+from layerpool.protocol.status import Transfer
 from layerpool.worker.memory import OWNED_EVICTION_DELAY_S
+from layerpool.worker.replication.follower import CacheFollower
 from tests.simulation import test_planned_moves
 from tests.simulation.__main__ import create_pool, run_pool
 from tests.simulation.model import ENTRY_BYTES, LAYER_BYTES
@@ -90,6 +93,17 @@ def test_returned_cache_ends_the_replay(start_pool, replay_duration_s):
     reasons = [cutover.reason for cutover in controller.list_cutovers()]
     assert sum("has returned with its cache" in reason for reason in reasons) == 1
     pool.wait_until(lambda: all(client.is_done for client in clients), 200)
+
+
+def test_recovery_does_not_wait_for_the_catch_up_of_returned_cache(start_pool, monkeypatch):
+    """The resumed streams recompute their newest entries sooner than a full uplink carries them."""
+    pool, controller = start_costly_pool(start_pool, 3)
+    interrupt_replay(pool, controller, replay_duration_s=12)
+    transfer = Transfer(0, "cache", list_owners(pool)[0], 99 * ENTRY_BYTES, 100 * ENTRY_BYTES)
+    monkeypatch.setattr(CacheFollower, "get_transfers", lambda follower: [transfer])
+    pool.wait_until(lambda: len(controller.members.connected) == len(pool.workers), 15)
+    pool.run_for(RETURN_DURATION_S + 1)
+    assert any("has returned with its cache" in c.reason for c in controller.list_cutovers())
 
 
 @pytest.mark.parametrize("seed", range(1000, 1004))

@@ -17,20 +17,13 @@ FENCE_TIMEOUT_S = 30.0
 SETTLE_TIMEOUT_S = 30.0
 PROMPT_SETTLE_TIMEOUT_S = 20.0
 """Shorter, since a revocation of the prompt route alone may let the cutover settle."""
-MIN_RETURN_DURATION_S, MAX_RETURN_DURATION_S = 1.5, 5.0
-"""In which the desktops of one switch reconnect, and pull what resumed streams have added."""
+RETURN_DURATION_S = 1.5
+"""In which the desktops of one switch reconnect and report their caches."""
 
 
 class Failure(NamedTuple):
     reason: str
     route: Route = Route.DECODE  # a failure of the decode route revokes both
-
-
-def _is_returning(now_s: float, member: Member) -> bool:
-    transfers = (t for t in member.report.transfers if t.kind == "cache")
-    is_catching_up = any(t.completed_bytes > t.total_bytes / 2 for t in transfers)
-    duration_s = MAX_RETURN_DURATION_S if is_catching_up else MIN_RETURN_DURATION_S
-    return now_s - member.returned_s < duration_s
 
 
 class FailureDetector:
@@ -85,7 +78,7 @@ class FailureDetector:
         """Whether members are returning during a replay. A cutover would delay its end."""
         members = self._term.members.connected.values()
         is_replaying = self._term.scheduler.demand.replay_token_count > 0
-        return is_replaying and any(_is_returning(now_s, member) for member in members)
+        return is_replaying and any(now_s - m.returned_s < RETURN_DURATION_S for m in members)
 
     def _find_returned_cache(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
         """Each return of a member can end a replay once, so that no miscount repeats a fence."""

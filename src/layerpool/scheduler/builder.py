@@ -28,6 +28,8 @@ MAX_DECODE_ACTIVATION_BYTES = 32 * 2**20
 MAX_ROW_GROUP_HEADER_BYTES = 4 * 2**20
 """A frame's header must hold four groups: the decodes and the prefill of both service tiers."""
 MAX_PREFILL_TOKEN_COUNT = 2048
+STANDBY_LAG_TOKENS = 4
+"""Of a decode row after an ordinary failover. Only further tokens count against the budget."""
 
 
 def _estimate_header_bytes(row: Row) -> int:
@@ -49,6 +51,7 @@ def _count_decode_rows(ready: Iterable[Sequence], budget: Budget, timing: Pipeli
     row_count, free_count = 0, budget.decode_row_count + 0.5
     for sequence in ready:
         weight = (token_s + timing.cost.context_s * sequence.length) / mean_s
+        weight *= max(sequence.unissued_count - STANDBY_LAG_TOKENS, 1)
         if row_count and weight / 2 >= free_count:
             break
         row_count, free_count = row_count + 1, free_count - weight
