@@ -16,7 +16,7 @@ from layerpool.settings import DEFAULT_PAUSE_TIMEOUT_S, RUNTIME_ALLOWANCE_BYTES
 from layerpool.testbed.admin import AdminError
 from layerpool.testbed.scenario import ORIGIN
 from tests.promises.driver import get_newest_status, poll_until
-from tests.promises.faults import MEMORY_RELEASE_TIMEOUT_S, disable_hosts
+from tests.promises.faults import MEMORY_RELEASE_TIMEOUT_S, disable_hosts, move_layers
 from tests.promises.history import get_time_s
 from tests.promises.links_proxy import DAMAGES, TARGETS
 
@@ -396,6 +396,10 @@ def check_yielding(injection):
         injection.add_detail("spared" if is_spared else "needed")
 
 
+def check_slowdown(injection):
+    move_layers(injection, is_drain=False)
+
+
 def check_termination(injection):
     pool, host = injection.pool, injection.claim_host("owner")
     with terminate_worker(injection, host):
@@ -457,5 +461,5 @@ def list_rounds(pool):
     if pool.proxy:
         return rounds | {"frames": check_frames}
     checks = [check_drain, check_pause, check_memory_limit, check_termination, check_yielding]
-    checks += [check_memory_fault, *[check_full_link] * pool.has_link_control]
+    checks += [check_slowdown, check_memory_fault, *[check_full_link] * pool.has_link_control]
     return rounds | {check.__name__.removeprefix("check_"): check for check in checks}
