@@ -24,7 +24,7 @@ from tests.promises.history import History, get_time_s
 from tests.promises.ledger import faults, outage_faults, store_faults
 from tests.promises.ledger.client import Client
 from tests.promises.ledger.load import Load
-from tests.promises.ledger.pool import MODEL, HookedPool
+from tests.promises.ledger.pool import MODEL, HookedPool, create_spec
 
 COORDINATOR_COUNTS = {"failover": 3, "sqlite": 1, "restores": 3, "outages": 3}
 DISK_BYTES = 1_000_000_000  # with root, of each host in the suites that fill a disk
@@ -145,15 +145,11 @@ def run_suite(options):
     output_directory.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as directory, (output_directory / "calls").open("w") as file:
         create_synthetic_model(model_path := Path(directory, "model"), MODEL)
-        count = COORDINATOR_COUNTS[options.suite]
+        coordinator_count = options.coordinators or COORDINATOR_COUNTS[options.suite]
+        spec = create_spec(model_path, coordinator_count, options.pipelines)
         has_tmpfs = os.geteuid() == 0 and options.suite in ("sqlite", "outages")
-        arguments = (
-            Path(directory, "pool"),
-            output_directory,
-            count,
-            DISK_BYTES if has_tmpfs else None,
-        )
-        with HookedPool(model_path, *arguments) as pool:
+        disk_bytes = DISK_BYTES if has_tmpfs else None
+        with HookedPool(spec, Path(directory, "pool"), output_directory, disk_bytes) as pool:
             pool.wait_until_ready()
             client = asyncio.run(record_suite(pool, history, file, options))
             check_stored_entries(pool.read_store(), client)
@@ -175,7 +171,11 @@ def main():
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--suite", choices=COORDINATOR_COUNTS, help="default: all at once")
     parser.add_argument("--match", default="", help="run only the faults whose name contains this")
-    parser.add_argument("--duration-s", type=float, default=720, help="start no fault after this")
+    parser.add_argument("--duration-s", type=float, default=690, help="start no fault after this")
+    parser.add_argument("--pipelines", type=int, choices=[1, 2], help="default: the pool chooses")
+    parser.add_argument(
+        "--coordinators", type=int, choices=[3, 5], help="only for --suite failover"
+    )
     options = parser.parse_args()
     if options.suite:
         return 0 if run_suite(options) else 1

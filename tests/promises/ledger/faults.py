@@ -94,7 +94,7 @@ async def wait_for_service(load):
 async def send_burst(load, key, urls, must_admit):
     """Send requests to the coordinators that have not failed."""
     streams = [
-        run_stream(load, key, max_tokens=4, url=urls[index % len(urls)])
+        run_stream(load, key, max_tokens=4, url=urls[index % len(urls)], max_choice_count=1)
         for index in range(BURST_SIZE)
     ]
     replies = await asyncio.gather(*streams)

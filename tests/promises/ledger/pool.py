@@ -8,6 +8,7 @@ import sys
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.testbed.hosts.spec import PoolSpec, WorkerSpec
+from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import ModelTable
 from tests.promises.history import get_time_s
 from tests.promises.pool import FaultyPool, add_site_directory
@@ -25,15 +26,16 @@ MODEL = ModelTable(
 TRIGGER_TIMEOUT_S = 20.0
 
 
-class HookedPool(FaultyPool):
-    """Without root, it has no link faults."""
+def create_spec(model_path, coordinator_count, pipeline_count=None):
+    """Without root, the pool has no link faults. Each worker can hold the model."""
+    workers = tuple(WorkerSpec(f"desk-{i}", RUNTIME_ALLOWANCE_BYTES + 10**8) for i in range(2))
+    link_bytes_per_s = 125e6 if os.geteuid() == 0 else None
+    options = PoolOptions(pipeline_count=pipeline_count)
+    return PoolSpec(model_path, workers, coordinator_count, link_bytes_per_s, options=options)
 
-    def __init__(
-        self, model_path, state_directory, log_directory, coordinator_count, disk_bytes=None
-    ):
-        workers = (WorkerSpec(f"desk-{i}", RUNTIME_ALLOWANCE_BYTES + 10**8) for i in range(2))
-        link_bytes_per_s = 125e6 if os.geteuid() == 0 else None
-        spec = PoolSpec(model_path, tuple(workers), coordinator_count, link_bytes_per_s)
+
+class HookedPool(FaultyPool):
+    def __init__(self, spec, state_directory, log_directory, disk_bytes=None):
         super().__init__(spec, state_directory, log_directory, disk_bytes)
         self.hook_directory = state_directory / "hooks"
         self.hook_directory.mkdir(parents=True)

@@ -8,7 +8,7 @@ from tests.promises.history import get_time_s
 from tests.promises.ledger import faults
 from tests.promises.ledger.batch_clients import run_batch, run_file
 from tests.promises.ledger.client import require_promise
-from tests.promises.ledger.pool import HookedPool
+from tests.promises.ledger.pool import HookedPool, create_spec
 from tests.promises.ledger.request_clients import run_background_response, run_stream
 
 RESTORE_STEPS = ["generation", "claim", "fence", "batch_record", "line_deletion"]
@@ -230,7 +230,9 @@ async def run_trial(pool, load):
     await start_long_requests(load)
     path = await take_backup(pool, load)
     shutil.rmtree(directory := pool.state_directory / "trial", ignore_errors=True)
-    trial = HookedPool(pool.spec.model_path, directory, pool.log_directory / "trial", 1)
+    trial = HookedPool(
+        create_spec(pool.spec.model_path, 1), directory, pool.log_directory / "trial"
+    )
     host = trial.spec.coordinator_names[0]
     await require_command(trial, host, "restore", path, "--trial")
     try:
