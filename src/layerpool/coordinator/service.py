@@ -283,7 +283,10 @@ class Coordinator:
         return self._router.follow_prefix(request, pipeline_id)
 
     def is_ready(self) -> bool:
-        """A rolling restart waits for this, so the member must vote before the next one stops."""
+        """Return whether this coordinator has the store, the ledger and a ready router.
+
+        A rolling restart waits for this, so the member must vote before the next one stops.
+        """
         is_voting = self._is_voting is None or self._is_voting()
         has_store = self._lease.is_valid(self._lease.lease_id) and self.ledger.is_connected
         return is_voting and has_store and self._router.is_ready
@@ -305,7 +308,10 @@ class Coordinator:
         return int(self.get_unix_time_s() // DAY_S)
 
     def observe_pool(self) -> Observation:
-        """Only the manager describes the desktops, so that each event is recorded once."""
+        """Return the current observation for the pool's history.
+
+        Only the manager describes the desktops, so that each event is recorded once.
+        """
         name, reports, is_ready = self._settings.name, self._list_reports(), self.is_ready()
         is_settled = self._is_manager() and get_time_s() - self._started_s > WORKER_RECONNECT_S
         conditions = list_key_conditions(self._router.first_token_waits, self.api_keys, name)
@@ -331,7 +337,10 @@ class Coordinator:
         return self.is_leader_unreachable() or (self._has_peers and is_cut_off)
 
     def is_leader_unreachable(self) -> bool:
-        """During a failover no coordinator reaches that leader, so none is isolated by it."""
+        """Return whether a leader stays unreachable from this coordinator.
+
+        During a failover no coordinator reaches that leader, so none is isolated by it.
+        """
         is_settled = get_time_s() - self._leaders_changed_s > UNREACHABLE_LEADER_TIMEOUT_S
         return self._has_peers and is_settled and self._router.has_unreachable_leader
 
@@ -390,7 +399,10 @@ class Coordinator:
         return self._monitor.describe_pool(self._state, self._list_reports(), members)
 
     def _describe_pool_for_refusal(self) -> tuple[list[NodeStatus], Diagnosis | None]:
-        """In an outage every client retries, so the refusals share a description."""
+        """Return the nodes and the outage, from a briefly cached description.
+
+        In an outage every client retries, so the refusals share a description.
+        """
         if get_time_s() >= self._refusal_expiry_s:
             self._refusal_description = self._describe_pool({})[:2]
             cache_time_s = REFUSAL_CACHE_S_PER_WORKER * len(self._refusal_description[0])
@@ -681,7 +693,7 @@ class Coordinator:
         self._broadcast_report()
 
     def _is_manager(self) -> bool:
-        """Whether this coordinator maintains the layout and the switch map."""
+        """Return whether this coordinator maintains the layout and the switch map."""
         return self._get_eligible_coordinators()[:1] == [self._settings.name]
 
     def _has_running_requests(self) -> bool:

@@ -107,7 +107,10 @@ class AdminApi:
         return create_json_response(health, 200 if is_ready else 503)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        """Any key may call this, and its cost grows with the pool, so calls share their work."""
+        """Serve the Prometheus metrics.
+
+        Any key may call this, and its cost grows with the pool, so calls share their work.
+        """
         self._next_metrics = self._next_metrics or asyncio.create_task(self._render_metrics())
         body = await asyncio.shield(self._next_metrics)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})

@@ -64,7 +64,7 @@ class BodyBudget:
             self._released.clear()
 
     async def decode_body(self, body: bytes) -> dict[str, Any]:
-        """Idle for as long as the decoding took, which leaves half of the loop's time to others."""
+        """Decode `body`, then idle for as long, which leaves half of the loop's time to others."""
         async with self._decoder_lock:
             start_s = get_time_s()
             try:

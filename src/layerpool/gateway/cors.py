@@ -32,7 +32,10 @@ async def answer_preflight(request: web.Request, handler: Handler) -> web.Stream
 
 
 async def add_cors_headers(request: web.Request, response: web.StreamResponse) -> None:
-    """An `on_response_prepare` handler, so that it applies to streams and errors too."""
+    """Add the CORS headers to the response of a cross-origin call.
+
+    This is an `on_response_prepare` handler, so that it applies to streams and errors too.
+    """
     if _is_cross_origin_call(request):
         response.headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = "*"
         response.headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = "*"

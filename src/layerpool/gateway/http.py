@@ -110,7 +110,10 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
 
 
 def check_expect_header(handler: RequestHandler) -> RequestHandler:
-    """aiohttp quotes `Expect` in its 417 before any middleware, which fails for invalid UTF-8."""
+    """Wrap `handler`, so that a non-ASCII `Expect` header gets a 417.
+
+    aiohttp quotes `Expect` in its 417 before any middleware, which fails for invalid UTF-8.
+    """
 
     async def handle_request(request: web.BaseRequest) -> web.StreamResponse:
         if request.headers.get("Expect", "").isascii():

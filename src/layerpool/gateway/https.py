@@ -44,7 +44,10 @@ async def require_https(request: web.Request, handler: Handler) -> web.StreamRes
 
 
 def create_authority_route(settings: HttpsSettings, api_keys: ApiKeys) -> web.RouteDef:
-    """With `?key_id=`, the response proves to that key's holder that the certificate is genuine."""
+    """Return the route that serves the certificate of the pool's authority.
+
+    With `?key_id=`, the response proves to that key's holder that the certificate is genuine.
+    """
 
     async def get_authority(request: web.Request) -> web.Response:
         if settings.authority_pem is None:

@@ -111,14 +111,20 @@ class Metrics:
         self._interval.reused_token_count += cached_token_count
 
     def record_saved_usage(self, token_count: int, complete_request_count: int) -> None:
-        """Only the store can tell what a gateway that was cut off has counted."""
+        """Count the tokens and the complete requests that the store has accepted.
+
+        Only the store can tell what a gateway that was cut off has counted.
+        """
         self._successes.inc(complete_request_count)
         self._generated_tokens.inc(token_count)
 
     def record_tokens(
         self, token_count: int, elapsed_s: float, is_first: bool, is_batch: bool
     ) -> None:
-        """No user waits for a batch request, so the history omits its times."""
+        """Record `token_count` tokens, and the time until them.
+
+        No user waits for a batch request, so the history omits its times.
+        """
         interval = self._interval
         interval.token_count += token_count
         if is_first:

@@ -17,7 +17,7 @@ _ADMISSION_PATHS = ("/v1/completions", "/v1/chat/completions", "/v1/responses")
 
 
 def create_rejection_counter(metrics: Metrics) -> Middleware:
-    """Must precede `convert_errors` in the list of middlewares."""
+    """Return a middleware that counts and logs refusals. It must precede `convert_errors`."""
 
     @web.middleware
     async def count_rejection(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -172,7 +172,10 @@ class Router:
         granted_count: int,
         handle_change: Callable[[], None],
     ) -> RoutedStream:
-        """A request has one stream at a time. `known_token_ids` must not complete it."""
+        """Create a stream for `request`, and route it to a leader.
+
+        A request has one stream at a time. `known_token_ids` must not complete it.
+        """
         assert request.request_id not in self._streams
         stream = RoutedStream(
             self, request, known_token_ids, pipeline_id, granted_count, handle_change
@@ -326,7 +329,7 @@ class Router:
         return bool(members and members.is_dissolving), is_delayed, relative_load
 
     def _has_reliable_capacity(self) -> bool:
-        """Whether a serving pipeline has free cache and no unreliable owner."""
+        """Return whether a serving pipeline has free cache and no unreliable owner."""
         loads = (leader.load for leader in self._get_available_leaders())
         return any(
             load.state == "serving" and not (load.has_unreliable_owner or load.is_cache_full)

@@ -153,7 +153,10 @@ async def serve_gateway(
 
 
 def _redact_parser_error(record: logging.LogRecord) -> bool:
-    """The errors of aiohttp's parser quote the request, with its API key or its prompt."""
+    """Replace a logged parser error by its type.
+
+    The errors of aiohttp's parser quote the request, with its API key or its prompt.
+    """
     error = record.exc_info[1] if record.exc_info else None
     if isinstance(error, HttpProcessingError | web.RequestPayloadError):
         record.msg = f"{record.getMessage()}: malformed HTTP request ({type(error).__name__})"
@@ -162,7 +165,10 @@ def _redact_parser_error(record: logging.LogRecord) -> bool:
 
 
 def _omit_shutdown_race(record: logging.LogRecord) -> bool:
-    """aiohttp completes a cancelled future if a handler ends at `SHUTDOWN_TIMEOUT_S`."""
+    """Return False for a spurious error of aiohttp's shutdown.
+
+    aiohttp completes a cancelled future if a handler ends at `SHUTDOWN_TIMEOUT_S`.
+    """
     error = record.exc_info[1] if record.exc_info else None
     if not isinstance(error, asyncio.InvalidStateError):
         return True

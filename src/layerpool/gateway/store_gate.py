@@ -19,7 +19,10 @@ class StoreGate(Protocol):
 
 
 def create_store_gate(gate: StoreGate, public_paths: set[str]) -> Middleware:
-    """Must precede the authentication, since an old store has revoked keys and lacks new ones."""
+    """Return a middleware that requires a current store, except for `public_paths`.
+
+    It must precede the authentication, since an old store has revoked keys and lacks new ones.
+    """
 
     @web.middleware
     async def check_store(request: web.Request, handler: Handler) -> web.StreamResponse:

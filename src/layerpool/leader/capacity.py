@@ -87,7 +87,10 @@ class CapacityTracker:
         return max(token_count, self._decision.protected_token_count)
 
     def record_decision(self, decision: Decision) -> None:
-        """A drain does not wait for the growth of sequences that were admitted under its limit."""
+        """Apply the admission limit of `decision` to the scheduler.
+
+        A drain does not wait for the growth of sequences that were admitted under its limit.
+        """
         self._decision, limit = decision, decision.admission_limit
         scheduler, previous_names = self._scheduler, self._leaving_names
         first_id = scheduler.capacity.first_limited_sequence_id

@@ -111,7 +111,9 @@ class CopyQueue:
                 self._urgent_receivers.add(name)
 
     def _shed_standbys(self, members: Collection[Member], target: Routes) -> None:
-        """Until its layers have left a slow port, an owner keeps no standby current.
+        """Defer the standby copies of each member whose layers leave its slow port.
+
+        Until its layers have left a slow port, an owner keeps no standby current.
 
         Pushes slow down with the tokens, so no limit on their rate would ever free that port.
         """
@@ -177,7 +179,9 @@ class CopyQueue:
         running: dict[Move, _Progress],
         is_recovering: bool,
     ) -> list[Move]:
-        """The fewer warm copies of a cache the staying nodes have, the sooner it is copied.
+        """Return `moves` in the order in which their caches are copied.
+
+        The fewer warm copies of a cache the staying nodes have, the sooner it is copied.
 
         While nodes leave, each new target would displace the started copies, so the most advanced
         one goes first. Otherwise the order of the holdings protects the last layers first.
@@ -209,7 +213,10 @@ class CopyQueue:
         return sorted(moves, key=ranks.__getitem__)
 
     def _is_queued(self, move: Move, is_running: bool) -> bool:
-        """A running copy stays until it is complete, so that it keeps its source."""
+        """Return whether `move` is a cache copy that belongs in the queue.
+
+        A running copy stays until it is complete, so that it keeps its source.
+        """
         view = self._views.nodes.get(move.destination.name)
         is_held = move.destination.holdings is not None and move.state is not MoveState.BLOCKED
         if view is None or not is_held or move.content is not Content.CACHE or move.is_complete:

@@ -30,7 +30,10 @@ class MicrobatchDispatcher:
         self._drafter = ModelDrafter(scheduler.speculator, scheduler.admitted, has_draft_model)
 
     def record_result(self, now_s: float, result: MicrobatchResult) -> None:
-        """The stamp of `result` must have been validated."""
+        """Pass a microbatch's result to the scheduler, and record its log probabilities.
+
+        The stamp of `result` must have been validated.
+        """
         scheduler = self._term.scheduler
         if result.is_split:
             scheduler.split_microbatch(result.microbatch_id)
@@ -46,7 +49,10 @@ class MicrobatchDispatcher:
             self._logprobs.record_logprobs(batch, result.logprobs)
 
     def record_drafts(self, now_s: float, result: DraftResult) -> None:
-        """The rows that waited go first, since further commits may start another wait."""
+        """Record the draft model's result, and issue the rows that waited for it.
+
+        The rows that waited go first, since further commits may start another wait.
+        """
         self._drafter.record_result(now_s, result)
         if self._is_active():
             self._issue_microbatches(now_s)

@@ -24,7 +24,10 @@ MAX_LIVE_PLAN_COUNT = 16
 
 
 def find_layer_moves(previous: Plan, plan: Plan) -> tuple[LayerMove, ...]:
-    """A plan without a prompt route computes its prompts on the owners of the decode route."""
+    """Return the ranges of layers whose owners differ between `previous` and `plan`.
+
+    A plan without a prompt route computes its prompts on the owners of the decode route.
+    """
     moves = []
     for route in Route if previous.prompt_stages or plan.prompt_stages else [Route.DECODE]:
         sources = get_owners(get_route_stages(previous, route) or previous.stages)
@@ -71,7 +74,9 @@ class EpochManager:
         members: Collection[Member],
         min_prompt_microbatch_id: int | None = None,
     ) -> Plan:
-        """Without `first_microbatch_id`, the plan revokes all earlier epochs.
+        """Create and return the pending plan, with a new epoch.
+
+        Without `first_microbatch_id`, the plan revokes all earlier epochs.
 
         With `min_prompt_microbatch_id`, it revokes their prompt routes. Its epoch is above every
         worker's too, in case the store was restored from a backup.
@@ -98,7 +103,7 @@ class EpochManager:
         return self.pending_plan
 
     def activate_plan(self, now_s: float, unix_time_s: float) -> Plan:
-        """The pending plan is durable."""
+        """Make the pending plan live, and return it. It must be durable."""
         plan, self.pending_plan = self.pending_plan, None
         assert plan is not None
         if self.last_plan and self.last_plan.stages:
@@ -129,7 +134,10 @@ class EpochManager:
         return get_owned_layers(plans, member.name, member.incarnation, route)
 
     def get_pinned_holdings(self, member: Member) -> tuple[Holding, ...]:
-        """A layer that is pinned only on the prompt route needs its weights, and no replica."""
+        """Return the holdings that the pinned layers of `member` require.
+
+        A layer that is pinned only on the prompt route needs its weights, and no replica.
+        """
         decode_layers = self.get_pinned_layers(member, Route.DECODE)
         layers = sorted(self.get_pinned_layers(member))
         return tuple(Holding(layer, layer in decode_layers) for layer in layers)
@@ -149,7 +157,10 @@ class EpochManager:
     def settle_plans(
         self, now_s: float, scheduler: Scheduler, healthy: dict[str, Member], serial: int
     ) -> None:
-        """All owners must be healthy. `serial` is that of the last assignment to any worker."""
+        """Advance the settlement, and drop the live plans that it has superseded.
+
+        All owners must be healthy. `serial` is that of the last assignment to any worker.
+        """
         if len(self.live_plans) < 2:
             return
         settlement = self.settlement or Settlement(self.live_plans[-1].epoch, now_s)

@@ -110,7 +110,10 @@ class ExclusionPolicy:
         return None
 
     def _handle_unexplained_stall(self, now_s: float, suspects: list[str]) -> str:
-        """A revocation replaces a lost frame; only a repetition counts against a node."""
+        """Exclude a suspect that has stalled before, and return the stall's explanation.
+
+        A revocation replaces a lost frame; only a repetition counts against a node.
+        """
         times_s = self._stall_times_s
         repeated = [n for n in suspects if now_s - times_s.get(n, -math.inf) < STALL_RETENTION_S]
         times_s.update(dict.fromkeys(suspects, now_s))
@@ -178,7 +181,10 @@ class ExclusionPolicy:
     def _handle_background_fault(
         self, now_s: float, fault: ConnectivityFault, healthy: dict[str, Member]
     ) -> None:
-        """An owner is judged after its failed peers without layers, which may be the cause."""
+        """Exclude the node of `fault`, or first test its failed peers.
+
+        An owner is judged after its failed peers without layers, which may be the cause.
+        """
         spares = [name for name in fault.failed_peers if not healthy[name].report.owned_layers]
         is_owner = bool(healthy[fault.name].report.owned_layers)
         if spares and is_owner and fault.name not in self._deferred_names:

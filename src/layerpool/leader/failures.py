@@ -75,13 +75,16 @@ class FailureDetector:
         return self._find_stall(now_s, healthy) or self._find_returned_cache(now_s, healthy)
 
     def awaits_returns(self, now_s: float) -> bool:
-        """Whether members are returning during a replay. A cutover would delay its end."""
+        """Return whether members are returning during a replay. A cutover would delay its end."""
         members = self._term.members.connected.values()
         is_replaying = self._term.scheduler.demand.replay_token_count > 0
         return is_replaying and any(now_s - m.returned_s < RETURN_DURATION_S for m in members)
 
     def _find_returned_cache(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
-        """Each return of a member can end a replay once, so that no miscount repeats a fence."""
+        """Return a failure that causes a fence, if a returned cache shortens the replay.
+
+        Each return of a member can end a replay once, so that no miscount repeats a fence.
+        """
         members = [member for member in healthy.values() if member.has_valid_cache]
         self._counted_members.intersection_update(members)
         if not self._term.scheduler.demand.replay_token_count:

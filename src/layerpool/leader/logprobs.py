@@ -45,7 +45,10 @@ class LogprobTable:
                     history[index] = msgspec.msgpack.encode(entry)
 
     def add_logprobs(self, run: TokenRun) -> TokenRun:
-        """A gateway ignores a run that lacks the log probabilities which it needs."""
+        """Return `run` with its log probabilities, if all are known.
+
+        A gateway ignores a run that lacks the log probabilities which it needs.
+        """
         history = self._histories.get(run.request_id)
         indexes = range(run.first_token_index, run.first_token_index + len(run.token_ids))
         if history is None or any(index not in history for index in indexes):

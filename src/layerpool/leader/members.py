@@ -104,7 +104,7 @@ class Member:
         return self.is_following and stamp is not None and stamp.epoch >= epoch
 
     def holds_layers(self, layers: Iterable[int]) -> bool:
-        """Whether it has reported the weights and either cache of each of `layers`."""
+        """Return whether it has reported the weights and either cache of each of `layers`."""
         report = self.report
         cached_layers = report.prompt_cache_layers.union(report.cached_token_counts)
         return (cached_layers & report.loaded_layers).issuperset(layers)
@@ -190,7 +190,10 @@ class MemberTable:
         member.sleep_s = report.sleep_s
 
     def _record_traffic(self, now_s: float, member: Member, report: WorkerReport) -> None:
-        """Bytes that arrive show that their sender works, however late its other packets are."""
+        """Record which peers have sent microbatches to `member`, and whether its link is full.
+
+        Bytes that arrive show that their sender works, however late its other packets are.
+        """
         previous = member.report
         for name, count in report.received_microbatch_counts.items():
             if count > previous.received_microbatch_counts.get(name, 0) and name in self.connected:
@@ -199,7 +202,10 @@ class MemberTable:
             member.last_full_link_s = now_s
 
     def _record_long_sleep(self, now_s: float, member: Member) -> None:
-        """The member hands its layers over. Its samples are too rare for the planner to notice."""
+        """Exclude a member that sleeps for long, if the others can hold the model.
+
+        The member hands its layers over. Its samples are too rare for the planner to notice.
+        """
         others = (other for other in self.connected.values() if other is not member)
         if self.can_hold_model(filter(self.is_healthy, others)):
             sleep_s = member.report.sleep_s
@@ -214,7 +220,10 @@ class MemberTable:
         return member is not None
 
     def extend_deadlines(self, now_s: float, duration_s: float) -> None:
-        """The leader itself did not run for `duration_s`, which says nothing about workers."""
+        """Extend each member's heartbeat deadline by `duration_s`.
+
+        The leader itself did not run for `duration_s`, which says nothing about workers.
+        """
         for member in self.connected.values():
             member.last_report_s += duration_s
             member.last_silence_s = now_s
@@ -241,7 +250,10 @@ class MemberTable:
                 member.liveness = Liveness.SUSPECT if is_suspect else Liveness.UNREACHABLE
 
     def has_suspect_owner(self) -> bool:
-        """An owner that has resumed its heartbeats counts until its cache is validated."""
+        """Return whether an owner has missed its heartbeats and lacks a valid cache.
+
+        An owner that has resumed its heartbeats counts until its cache is validated.
+        """
         return any(
             self._get_pinned_layers(member) and not member.has_valid_cache
             for member in self.connected.values()
@@ -267,7 +279,10 @@ class MemberTable:
             self._record_interruption(now_s, member, "stopped sending heartbeats")
 
     def _record_freeze(self, now_s: float, member: Member) -> None:
-        """A first freeze that ended before its timeout is counted, and has no other effect."""
+        """Count a member's freeze as an interruption.
+
+        A first freeze that ended before its timeout is counted, and has no other effect.
+        """
         member.has_frozen = False
         is_first = not self._count_failures(now_s, member.name)
         self._record_interruption(now_s, member, "froze")
@@ -292,7 +307,10 @@ class MemberTable:
     def exclude_node(
         self, now_s: float, name: str, exclusion: Exclusion, explanation: str, min_count: int = 1
     ) -> None:
-        """`min_count` is 2 for a failure that has recurred, or that is certain to."""
+        """Exclude a node, for a duration that grows with its count of failures.
+
+        `min_count` is 2 for a failure that has recurred, or that is certain to.
+        """
         failure_count = self._count_failures(now_s, name)
         record = self.records.setdefault(name, FailureRecord())
         record.failure_count = max(failure_count + (record.exclusion is Exclusion.NONE), min_count)
@@ -350,7 +368,10 @@ class MemberTable:
         }
 
     def has_unreliable_owner(self) -> bool:
-        """Whether an owner has failed repeatedly. One that the pipeline needs is not excluded."""
+        """Return whether an owner has failed repeatedly.
+
+        One that the pipeline needs is not excluded.
+        """
         return any(
             self._count_failures(member.last_report_s, name) > 1 and self._get_pinned_layers(member)
             for name, member in self.connected.items()
@@ -384,7 +405,7 @@ class MemberTable:
         ]
 
     def is_drained(self, member: Member) -> bool:
-        """Whether the member is out of service until its drain or its pause ends."""
+        """Return whether the member is out of service until its drain or its pause ends."""
         if not self.is_draining(member):
             return False
         # The planner releases its last copies of a cache once other nodes have them.
@@ -431,7 +452,10 @@ class MemberTable:
         )
 
     def _explain_cut_link(self, member: Member) -> str:
-        """Each link between two members that are in service is reported for one of them."""
+        """Return the explanation of a cut link of `member`, or an empty string.
+
+        Each link between two members that are in service is reported for one of them.
+        """
         for link, explanation in self.cut_links.items():
             if member.name == min(link) and all(
                 name in self.connected and not self.is_drained(self.connected[name])

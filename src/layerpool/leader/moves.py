@@ -97,7 +97,10 @@ class MoveTable:
         return [move for moves in self._moves.values() for move in moves.values()]
 
     def update_moves(self, members: Collection[Member], target: Routes) -> None:
-        """`members` are all connected ones. One that the planner does not see keeps its moves."""
+        """Update each member's moves towards `target`.
+
+        `members` are all connected ones. One that the planner does not see keeps its moves.
+        """
         nodes = self._views.nodes
         for member in list(self._moves):
             if member not in members or (member.holdings == () and member.name not in nodes):

@@ -84,7 +84,7 @@ class PeerTest:
         return all(self._is_valid(name, connected) for name in self.subjects)
 
     def has_full_link(self) -> bool:
-        """Whether a subject's link was full meanwhile, so that a late answer proves no fault."""
+        """Return whether a subject's link was full meanwhile, so a late answer proves no fault."""
         return any(self._members[name].last_full_link_s >= self._start_s for name in self.subjects)
 
     def get_failed_pairs(self, connected: dict[str, Member]) -> list[Pair]:
@@ -131,7 +131,10 @@ class PeerTest:
         ]
 
     def _is_valid(self, name: str, connected: dict[str, Member]) -> bool:
-        """A node that froze or disconnected meanwhile says nothing about its peers."""
+        """Return whether the test result of the node `name` counts.
+
+        A node that froze or disconnected meanwhile says nothing about its peers.
+        """
         member = self._members[name]
         return connected.get(name) is member and member.last_silence_s < self._start_s
 

@@ -154,7 +154,7 @@ class PipelineController:
         self.placement.is_rebalancing_enabled = is_enabled
 
     def set_missing_layers(self, layers: frozenset[int]) -> None:
-        """No coordinator or origin has the files of `layers`."""
+        """Record that no coordinator or origin has the files of `layers`."""
         self.views.missing_layers = layers
 
     def set_switch_map(self, switch_map: SwitchMap) -> None:
@@ -163,7 +163,10 @@ class PipelineController:
     def set_leaving_members(
         self, drained_names: set[str], reassigned_names: Collection[str]
     ) -> None:
-        """`reassigned_names` go to another pipeline. Failing and spared members leave too."""
+        """Set the members that hand over their layers.
+
+        `reassigned_names` go to another pipeline. Failing and spared members leave too.
+        """
         self.members.drained_names = drained_names
         unreliable_names = self.members.get_unreliable_names()
         names = drained_names.union(reassigned_names, unreliable_names)
@@ -359,7 +362,10 @@ class PipelineController:
         self._dispatcher.advance_microbatches(now_s)
 
     def handle_tick(self, now_s: float, interval_s: float = TICK_INTERVAL_S) -> None:
-        """This tick was due `interval_s` after the previous one."""
+        """Run the periodic checks and updates.
+
+        This tick was due `interval_s` after the last one.
+        """
         delay_s, self._last_tick_s = now_s - self._last_tick_s - interval_s, now_s
         if delay_s > MAX_TICK_DELAY_S:
             self.members.extend_deadlines(now_s, delay_s)
@@ -394,7 +400,7 @@ class PipelineController:
             self._requests.fail_longer_requests(now_s, token_count)
 
     def _is_capacity_settled(self) -> bool:
-        """Whether no layer is about to leave a node, which could make room for more cache."""
+        """Return whether no layer is about to leave a node, which could free cache memory."""
         if self.phase is not Phase.RUNNING or len(self.epochs.live_plans) > 1:
             return False
         return not self.placement.planner.is_freeing_memory()

@@ -37,11 +37,11 @@ class Reconciler:
         self._views = views
 
     def record_return(self, now_s: float, member: Member) -> None:
-        """`member` reports again after a timeout or a new connection."""
+        """Start the catch-up of `member`, which reports again after a timeout or reconnection."""
         member.returned_s, member.catch_up_deadline_s = now_s, now_s + CATCH_UP_TIMEOUT_S
 
     def release_member(self, member: Member) -> None:
-        """`member` belongs to another pipeline now, or to none."""
+        """Clear the holdings of `member`, which belongs to another pipeline now, or to none."""
         member.holdings = ()
 
     def reconcile_holdings(
@@ -92,7 +92,10 @@ class Reconciler:
         return self._copies.standby_sources.get(member, {})
 
     def _follows_decision(self, member: Member, decision: Decision) -> bool:
-        """While the model does not fit, holdings stay for the moment when nodes return."""
+        """Return whether the holdings of `member` are taken from `decision`.
+
+        While the model does not fit, holdings stay for the moment when nodes return.
+        """
         is_leaving = self._views.nodes[member.name].is_leaving
         return decision.fits or (is_leaving and not self._epochs.get_pinned_layers(member))
 
@@ -134,7 +137,10 @@ class Reconciler:
     def _complete_holdings(
         self, member: Member, holdings: tuple[Holding, ...] | None, is_pinned: bool
     ) -> tuple[Holding, ...]:
-        """`holdings` of None stands for those that `member` reports."""
+        """Return `holdings`, extended to the member's pinned layers if `is_pinned`.
+
+        `holdings` of None stands for those that `member` reports.
+        """
         if holdings is None:
             cached, loaded = member.report.cached_token_counts, member.report.loaded_layers
             holdings = tuple(

@@ -25,7 +25,10 @@ def update_member_state(now_s: float, term: Term, member: Member, freed_count: i
 
 
 def record_measurements(now_s: float, term: Term, member: Member, probe: ProbeResult) -> None:
-    """Without rebalancing, the planner gets only each member's first probe."""
+    """Record a member's probe and its samples of layer durations.
+
+    Without rebalancing, the planner gets only each member's first probe.
+    """
     planner, is_measuring = term.placement.planner, term.placement.is_rebalancing_enabled
     if probe.probe_index != member.probe_index:
         if is_measuring or not member.probe_index:

@@ -196,14 +196,20 @@ class RequestTable:
         self._publish_tokens(runs)
 
     def get_draft_limit(self, request_id: str) -> int:
-        """A backfill, and a request without a gateway, get one token at a time."""
+        """Return the output length that no draft of the request may exceed.
+
+        A backfill, and a request without a gateway, get one token at a time.
+        """
         return self._granted_counts.get(request_id, 0)
 
     def _get_granted_count(self, request_id: str) -> float:
         return self._granted_counts.get(request_id, math.inf)
 
     def _apply_grant(self, now_s: float, delivery: _Delivery) -> None:
-        """A paused sequence keeps its cache for as long as that of a lost gateway."""
+        """Pause a sequence whose output has reached its grant.
+
+        A paused sequence keeps its cache for as long as that of a lost gateway.
+        """
         request_id = delivery.request.request_id
         is_exhausted = len(delivery.output) >= self._get_granted_count(request_id)
         delivery.is_paused = is_exhausted and request_id in self._scheduler.sequences
@@ -243,7 +249,10 @@ class RequestTable:
     def _start_backfill(
         self, now_s: float, delivery: _Delivery, first_index: int, missing_index: int
     ) -> None:
-        """The tokens from `first_index` up to `missing_index` are about to be published."""
+        """Start the recomputation of the log probabilities before `missing_index`.
+
+        The tokens from `first_index` up to `missing_index` are about to be published.
+        """
         backfill_id = delivery.request.request_id + BACKFILL_SUFFIX
         if sequence := self._scheduler.sequences.get(backfill_id):
             token_count = len(sequence.output_token_ids)

@@ -13,7 +13,10 @@ from layerpool.scheduler.scheduler import Scheduler
 
 
 def _get_skipped_counts(counts: IntArray) -> IntArray:
-    """A replayed row skips a layer only if all later layers have its entry too."""
+    """Return, by layer, the minimum of `counts` over that layer and all later ones.
+
+    A replayed row skips a layer only if all later layers have its entry too.
+    """
     return np.minimum.accumulate(counts[::-1])[::-1]
 
 

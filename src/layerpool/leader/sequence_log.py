@@ -30,7 +30,9 @@ class SequenceLogWriter:
     def create_updates(
         self, stamp: Stamp, base: Revocation, holders: list[Member], allows_new_copy: bool
     ) -> list[tuple[Member, SequenceLog]]:
-        """A new copy starts with the whole log, which would delay a pipeline that is refilling.
+        """Return the log updates to send to `holders`.
+
+        A new copy starts with the whole log, which would delay a pipeline that is refilling.
 
         The first copy does not need `allows_new_copy` once there is a token to log.
         """

@@ -55,7 +55,10 @@ class SequenceStateSender:
         self._send_live_sequences(now_s)
 
     def send_log_updates(self, now_s: float) -> None:
-        """Each update continues the previous one, so a holder must be able to accept all."""
+        """Send the changes of the sequence log to its holders.
+
+        Each update continues the previous one, so a holder must be able to accept all.
+        """
         term, plans = self._term, self._term.epochs.live_plans
         if not plans or plans[-1].revocation_epoch != term.base.epoch:
             return  # no token is committed before the fence has completed

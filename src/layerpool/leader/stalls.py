@@ -17,7 +17,7 @@ TRANSIT_TIMEOUT_S = 30.0
 
 
 def is_in_transit(suspects: list[str], members: dict[str, Member]) -> bool:
-    """Whether `suspects` are the ends of a hop whose connection has undelivered microbatches."""
+    """Return whether `suspects` are the ends of a hop that has undelivered microbatches."""
     sender, receiver = suspects[0], suspects[-1]
     sent_count = members[sender].report.sent_microbatch_counts.get(receiver, 0)
     return sent_count > members[receiver].report.received_microbatch_counts.get(sender, sent_count)

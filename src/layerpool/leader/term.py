@@ -78,7 +78,7 @@ class Term:
         self.phase, self.phase_start_s = phase, now_s
 
     def create_stamp(self) -> Stamp:
-        """Requires a live plan."""
+        """Return the stamp of the newest live plan, which must exist."""
         identity, epoch = self.identity, self.epochs.live_plans[-1].epoch
         return Stamp(
             identity.pool_id, identity.pipeline_id, epoch, identity.node, identity.incarnation

@@ -108,7 +108,7 @@ class PlanTransitions:
         self._write_plan(now_s, plan)
 
     def activate_plan(self, now_s: float, unix_time_s: float) -> None:
-        """The pending plan is durable."""
+        """Make the pending plan live, and start its epoch. It must be durable."""
         plan = self._term.epochs.activate_plan(now_s, unix_time_s)
         self._term.scheduler.start_epoch(
             plan.epoch, plan.first_microbatch_id, bool(plan.prompt_stages)
@@ -140,7 +140,10 @@ class PlanTransitions:
         term.scheduler.resume_sequences(now_s, decode_lengths, prompt_lengths)
 
     def _revoke_prompt_route(self, now_s: float, reason: str, healthy: dict[str, Member]) -> None:
-        """The decode route keeps running. Its owners take the prompt layers that have none."""
+        """Write a plan that revokes and repairs the prompt route.
+
+        The decode route keeps running. Its owners take the prompt layers that have none.
+        """
         term, plan = self._term, self._term.epochs.live_plans[-1]
         if not term.port.is_lease_valid():
             return

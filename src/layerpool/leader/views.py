@@ -150,7 +150,10 @@ class ViewTable:
     def _create_stopped_view(
         self, member: Member, expected_counts: list[int], link_rate: float
     ) -> NodeView:
-        """It has no memory for any plan, and only the caches that it can send."""
+        """Return the planner's view of a stopped member.
+
+        It has no memory for any plan, and only the caches that it can send.
+        """
         view = self._create_view(member, expected_counts, link_rate, set())
         layers = self._epochs.get_pinned_layers(member, Route.DECODE)
         return replace(
@@ -164,7 +167,10 @@ class ViewTable:
     def _create_view(
         self, member: Member, expected_counts: list[int], link_rate: float, vacated_layers: set[int]
     ) -> NodeView:
-        """An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut."""
+        """Return the planner's view of `member`.
+
+        An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut.
+        """
         report, evicted_caches = member.report, member.evicted_caches
         switch = self.switch_map.get_switch(member.name, report.switch)
         return NodeView(

@@ -44,7 +44,9 @@ def select_spared_names(
     previous_names: Collection[str],
     desired_token_count: int,
 ) -> set[str]:
-    """`members` are the healthy ones that do not leave for another reason.
+    """Return the yielding members that the pipeline can spare.
+
+    `members` are the healthy ones that do not leave for another reason.
 
     The members of `previous_names` go first, and then the slowest, so that most users gain.
     """

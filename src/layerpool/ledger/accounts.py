@@ -147,7 +147,10 @@ class Accounts:
     def explain_token_shortage(
         self, key_id: str, prompt_count: int, output_count: int, uncharged_count: int = 0
     ) -> Failure:
-        """`uncharged_count` is the output that the key has used, but that its usage lacks."""
+        """Return the refusal of a request that exceeds its key's daily tokens.
+
+        `uncharged_count` is the output that the key has used, but that its usage lacks.
+        """
         limit = self.get_limits(key_id).max_tokens_per_day or 0
         used_count = self.count_used_tokens(key_id) + uncharged_count
         usage = f"this API key has used {used_count} of its {limit} tokens a day"

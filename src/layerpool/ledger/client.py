@@ -98,7 +98,10 @@ class LedgerClient:
                 call.reply.set_result(message)
 
     async def call_ledger(self, command: Command, timeout_s: float = CALL_TIMEOUT_S) -> LedgerReply:
-        """Raises `StoreUnavailableError`; the ledger may then have applied `command`."""
+        """Send `command` to the ledger, and return its reply.
+
+        After `StoreUnavailableError`, the ledger may still have applied `command`.
+        """
         call_id, loop = next(self._call_ids), asyncio.get_running_loop()
         call = self._calls[call_id] = _Call(command, loop.create_future(), timeout_s, get_time_s())
         self._timer = self._timer or loop.call_later(STORE_CHECK_INTERVAL_S, self._expire_calls)

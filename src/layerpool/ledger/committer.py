@@ -47,7 +47,10 @@ class HeadWriter:
         self._undecided_value: bytes | None = None  # the head of a commit without an answer
 
     async def commit_writes(self, head: Head, writes: Page) -> None:
-        """After `StoreUnavailableError`, the next call must have the same `writes`."""
+        """Commit `writes` and `head`, conditionally on the ledger's claim.
+
+        After `StoreUnavailableError`, the next call must have the same `writes`.
+        """
         head = msgspec.structs.replace(head, commit_id=get_random().randbytes(8).hex())
         value = self._undecided_value = self._undecided_value or msgspec.msgpack.encode(head)
         puts = {key: value for key, value in writes.items() if value is not None}
@@ -101,7 +104,7 @@ class Committer:
         await waiter
 
     async def check_store(self) -> None:
-        """After a failed commit, wait for the next attempt, so that an outage grows no log."""
+        """Wait for the next attempt after a failed commit, so that an outage grows no log."""
         if self.error is not None:
             await self.wait_for_commit()
 

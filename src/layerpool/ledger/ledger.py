@@ -108,7 +108,10 @@ class RequestLedger:
     # Commands.
 
     def check_admission(self, admit: Admit) -> Failure | None:
-        """A repeated admission needs room only for the choices that are not stored."""
+        """Return the refusal of `admit`, or None if the key's limits allow it.
+
+        A repeated admission needs room only for the choices that are not stored.
+        """
         choices = [x for x in admit.choices if not self.find_request(x.request_id, admit.key_id)]
         if admit.choices and not choices:
             return None
@@ -119,7 +122,10 @@ class RequestLedger:
         )
 
     def admit_request(self, gateway_id: str, admit: Admit, record_parts: list[Page]) -> None:
-        """`check_admission` must have passed. `record_parts` are each choice's unlogged ones."""
+        """Create and save the request of each new choice.
+
+        `check_admission` must have passed. `record_parts` are each choice's unlogged ones.
+        """
         key_id = admit.key_id
         choices = [x for x in admit.choices if not self.find_request(x.request_id, key_id)]
         free_count = self.accounts.count_free_tokens(key_id)
@@ -153,7 +159,10 @@ class RequestLedger:
     def admit_batch_line(
         self, gateway_id: str, key_id: str, choice: NewChoice, reserved_count: int, parts: Page
     ) -> Request:
-        """The key must have free tokens for the prompt and for `reserved_count`."""
+        """Create, save and return the request of one choice of a batch line.
+
+        The key must have free tokens for the prompt and for `reserved_count`.
+        """
         state = RequestState(
             format_version=layout.STATE_FORMAT_VERSION,
             key_id=key_id,
@@ -187,7 +196,10 @@ class RequestLedger:
             self._save_request(request)
 
     def cancel_request(self, request: Request) -> None:
-        """Clients see only the stored tokens of a background request, so none has more."""
+        """Cancel an unfinished background request.
+
+        Clients see only the stored tokens of a background request, so none has more.
+        """
         if request.state.is_background and request.accepts_tokens:
             self._end_request(request, RequestPhase.CANCELLED)
 
@@ -225,7 +237,7 @@ class RequestLedger:
             self.delete_request(request)
 
     def end_model_requests(self) -> None:
-        """After a change of the model, no stored request can continue."""
+        """End all unfinished requests, since none can continue after a change of the model."""
         failure = Failure("model_changed", "the pool's model has changed; send the request again")
         for request in list(self.requests.values()):
             if not request.state.is_background:
@@ -300,7 +312,10 @@ class RequestLedger:
         return request.append_tokens(report.chunk)
 
     def _confirm_id(self, request: Request) -> None:
-        """A closed background request starts if its key has room for all of it, or fails."""
+        """Record that the request's id is no longer pending.
+
+        A closed background request starts if its key has room for all of it, or fails.
+        """
         request.update_state(is_id_pending=False)
         state = request.state
         if not state.is_background:

@@ -94,7 +94,10 @@ class RequestLoader:
         return self._loads[request_id]
 
     async def _load_request(self, request_id: str) -> None:
-        """A failed read fails the waiters. Callbacks wait through an outage."""
+        """Read an inactive request from the store, then run its callbacks.
+
+        A failed read fails the waiters. Callbacks wait through an outage.
+        """
         load = self._loads[request_id]
         while load.callbacks or load.waiters:
             try:

@@ -86,7 +86,7 @@ class Request:
         self.state = replace(self.state, **changes)
 
     def set_phase(self, phase: RequestPhase) -> None:
-        """Also release what a request cannot hold in `phase`."""
+        """Change to `phase`, and release what a request cannot hold in it."""
         state = self.state
         assert phase in _NEXT_PHASES[state.phase], f"{self.request_id}: {state.phase} to {phase}"
         self.update_state(phase=phase)
@@ -115,7 +115,10 @@ class Request:
         return len(chunk.token_ids) - offset
 
     def remove_grant(self, gateway_id: str, is_lost: bool) -> None:
-        """With `is_lost`, the gateway may have sent every token of its grant."""
+        """Remove the grant of `gateway_id`.
+
+        With `is_lost`, the gateway may have sent every token of its grant.
+        """
         state = self.state
         grants, lost_grants = dict(state.grants), dict(state.lost_grants)
         granted_count = grants.pop(gateway_id, 0)

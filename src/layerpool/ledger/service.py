@@ -288,7 +288,10 @@ class LedgerService:
             self._send_messages(session, updates)
 
     def _send_messages(self, session: GatewaySession, *messages: Message) -> None:
-        """Without a valid lease, another ledger may have changed what the messages say."""
+        """Send the messages to `session`, or hold them until the lease is valid.
+
+        Without a valid lease, another ledger may have changed what the messages say.
+        """
         session.held_messages += messages
         if self._is_lease_valid():
             held_messages, session.held_messages = session.held_messages, []
@@ -391,7 +394,10 @@ class LedgerService:
         return None
 
     async def _wait_for_admission_slot(self) -> None:
-        """Under overload, new calls go first: the oldest would time out before their commit."""
+        """Wait while too many admissions are uncommitted.
+
+        Under overload, new calls go first: the oldest would time out before their commit.
+        """
         positions, log, start_s = self._admission_positions, self.ledger.writer.log, get_time_s()
         while len(positions) == positions.maxlen and positions[0] > log.committed_count:
             await self._committer.wait_for_batch()

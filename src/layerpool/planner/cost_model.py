@@ -132,14 +132,20 @@ class CostModel:
         return Routes(*(create_stages(self.nodes[index] for index in row) for row in rows))
 
     def predict_routes(self, routes: Routes) -> Prediction:
-        """All nodes of `routes` must be present. The result has no axis for the plan."""
+        """Return the prediction for one plan.
+
+        All nodes of `routes` must be present. The result has no axis for the plan.
+        """
         plans = self.encode_routes(routes)[None]
         sums = NodeSums(plans, len(self.nodes))
         prediction = self.predict_plans(plans, sums, bool(routes.prompt))
         return Prediction(*(values[..., 0] for values in prediction))
 
     def predict_plans(self, plans: IntArray, sums: NodeSums, has_prompt_route: bool) -> Prediction:
-        """Arrays are indexed `[node, plan]`, after the route if they have one."""
+        """Return the predictions for `plans`.
+
+        Arrays are indexed `[node, plan]`, after the route if they have one.
+        """
         parameters, manifest, stream_count = self.parameters, self.manifest, self.load.stream_count
         token_count = stream_count * (1 + self.load.prompt_ratio)  # in one cycle
         decode_count = stream_count if has_prompt_route else token_count
@@ -219,7 +225,10 @@ class CostModel:
         )
 
     def _predict_uplink_s(self, plans: IntArray, token_counts: FloatArray) -> FloatArray:
-        """`token_counts` are those of one cycle, by `[route, layer]`."""
+        """Return the time for which one cycle of each plan uses each uplink.
+
+        `token_counts` are those of one cycle, by `[route, layer]`.
+        """
         topology, manifest = self.topology, self.manifest
         if not topology.has_uplinks:
             return np.zeros((2, 1, len(plans)))
@@ -231,7 +240,9 @@ class CostModel:
     def _predict_collision_ratios(
         self, work: FloatArray, stage_counts: FloatArray, decode_shares: FloatArray | float = 1.0
     ) -> FloatArray:
-        """Microbatches at different stages of one node delay each other, although it has idle time.
+        """Return each plan's relative delay from nodes that have several stages.
+
+        Microbatches at different stages of one node delay each other, although it has idle time.
 
         The first axis of both arrays is the node.
         """

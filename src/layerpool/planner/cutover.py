@@ -42,7 +42,10 @@ def select_cutover(target: Target, step: Routes) -> Routes:
 
 
 def _get_step_gain(target: Target, step: Routes) -> float:
-    """A step towards the target needs less, since the noise of the estimates did not select it."""
+    """Return the minimum gain that `step` must have.
+
+    A step towards the target needs less, since the noise of the estimates did not select it.
+    """
     snapshot = target.snapshot
     plan = snapshot.model.encode_routes(step)
     is_moved = plan != snapshot.plan

@@ -195,7 +195,10 @@ def _select_started_copies(snapshot: Snapshot) -> BoolArray:
 
 
 def _rank_standby_weights(snapshot: Snapshot, mask: BoolArray, is_decode: BoolArray) -> FloatArray:
-    """A failover waits for the standby with the most disk reads, so large groups come first."""
+    """Return, for each standby, the rank of each layer in `mask`.
+
+    A failover waits for the standby with the most disk reads, so large groups come first.
+    """
     owners = is_decode.argmax(axis=0)
     positions = np.arange(len(owners)) + len(owners) * snapshot.is_loaded
     is_before = (positions[:, :, None] > positions[:, None]) & (owners == owners[:, None])

@@ -163,10 +163,12 @@ class PipelineTiming:
     def prefers_one_microbatch(
         self, microbatch_count: int, token_count: float, attended_token_count: float
     ) -> bool:
-        """Whether one microbatch has a shorter gap than `microbatch_count` on a throttled route.
+        """Return whether one microbatch has a shorter gap than `microbatch_count` have.
 
-        `predict_cycle_s` favours several: it omits their collisions, and applies a throttle to
-        the latency, although a short job runs at full speed while its node has CPU quota left.
+        This applies only to a throttled route.
+
+        `predict_cycle_s` favours several: it omits their collisions, and applies a throttle to the
+        latency, although a short job runs at full speed while its node has CPU quota left.
         """
         counts = (token_count, attended_token_count)
         wait_s = self.throttle_wait_factor * self.cost.predict_duration_s(*counts)

@@ -15,7 +15,10 @@ from layerpool.protocol.plans import Holding
 
 
 def get_holding_bytes(manifest: ModelManifest, holding: Holding, token_count: int) -> int:
-    """Weights without the cache leave room for the prompts in progress."""
+    """Return the memory of `holding` with a cache of `token_count` tokens.
+
+    Weights without the cache leave room for the prompts in progress.
+    """
     if not holding.has_cache:
         token_count = min(token_count, manifest.max_prompt_cache_tokens)
     weight_bytes = manifest.layers[holding.layer].size_bytes * holding.has_weights
@@ -62,7 +65,10 @@ def can_serve_during_drains(
     drained_layers: Mapping[str, Collection[int]],
     token_count: int,
 ) -> bool:
-    """The memory of each node in `drained_layers` counts only for those layers."""
+    """Return whether the nodes can hold the model while some of them drain.
+
+    The memory of each node in `drained_layers` counts only for those layers.
+    """
     retained = find_retained_owners(manifest, memory_bytes, drained_layers, token_count)
     sizes = (size for name, size in memory_bytes.items() if name not in drained_layers)
     return can_hold_model(manifest, sizes, token_count, retained)
@@ -91,7 +97,9 @@ class UsableNodes(NamedTuple):
 
 
 def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> UsableNodes:
-    """A leaving owner is usable until the staying nodes have memory for its layers.
+    """Return the nodes that a plan may use.
+
+    A leaving owner is usable until the staying nodes have memory for its layers.
 
     That includes the running streams' cache, unless the owner is about to stop regardless.
     """
@@ -144,7 +152,10 @@ class CacheReserve:
         self._reserved_count = 0.0
 
     def reset_hysteresis(self) -> None:
-        """An event changes the holdings anyway, and its moves may need the memory."""
+        """Forget the reserved token count.
+
+        An event changes the holdings anyway, and its moves may need the memory.
+        """
         self._reserved_count = 0.0
 
     def record_view(self, now_s: float, view: PipelineView, predicted_count: int) -> None:

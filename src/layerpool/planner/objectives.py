@@ -21,7 +21,10 @@ IDLE_HORIZON_S = 3600.0  # while no request waits for the transfers
 
 
 def create_step_scorer(target: Target) -> PlanScorer:
-    """A step may cost some throughput if it frees memory that the target waits for."""
+    """Return the scorer of the next step towards `target`.
+
+    A step may cost some throughput if it frees memory that the target waits for.
+    """
     snapshot, parameters = target.snapshot, target.snapshot.model.parameters
     is_decode = snapshot.get_owner_masks(snapshot.plan)[0]  # held until the cutover has settled
     running_bytes = snapshot.get_replica_bytes(is_decode, is_decode)
@@ -42,7 +45,10 @@ def create_step_scorer(target: Target) -> PlanScorer:
 
 
 def create_target_scorer(target: Target) -> PlanScorer:
-    """The more a delay costs, the shorter the horizon, and the nearer the best plan."""
+    """Return the scorer of candidate targets.
+
+    The more a delay costs, the shorter the horizon, and the nearer the best plan.
+    """
     snapshot = target.snapshot
     view, parameters = snapshot.view, snapshot.model.parameters
     is_decode, is_prompt = snapshot.get_owner_masks(snapshot.plan)

@@ -133,15 +133,15 @@ class PipelinePlanner:
         return node in self._estimator.nodes and self._estimator.nodes[node].is_degraded
 
     def is_searching(self) -> bool:
-        """Whether the holdings may still change without any change of the pool."""
+        """Return whether the holdings may still change without any change of the pool."""
         return self._replanner.is_searching
 
     def is_moving(self) -> bool:
-        """Whether the planner prepares another plan than the running one."""
+        """Return whether the planner prepares another plan than the running one."""
         return bool(self._snapshot and not self._target.is_running)
 
     def is_freeing_memory(self) -> bool:
-        """Whether a pending move may raise the cache's capacity."""
+        """Return whether a pending move may raise the cache's capacity."""
         if self._snapshot is None:
             return True  # requests wait for nodes to return
         is_vacating = self._target.mode is Mode.VACATING and self.is_moving()
@@ -164,7 +164,7 @@ class PipelinePlanner:
         )
 
     def is_only_relay(self, node: str) -> bool:
-        """Whether the other nodes hold the model, but only in plans that cross a cut link."""
+        """Return whether the other nodes hold the model, but only in plans across a cut link."""
         snapshot = self._snapshot
         if not (snapshot and snapshot.cut_links):
             return False
@@ -174,7 +174,7 @@ class PipelinePlanner:
         return fits and not self._are_connected(view, names, snapshot.cut_links)
 
     def has_idle_copies(self) -> bool:
-        """Whether layers must leave a node, and no transfer advances."""
+        """Return whether layers must leave a node, and no transfer advances."""
         target = self._target
         is_vacating = self._snapshot is not None and target.mode is Mode.VACATING
         return is_vacating and target.idle_s > MAX_IDLE_COPY_S
@@ -275,7 +275,10 @@ class PipelinePlanner:
             self._imported_nodes.pop(node).restore_estimate(now_s, self._estimator.nodes[node])
 
     def _create_model(self, layer_s: dict[str, float], lost_end_layer: int) -> CostModel:
-        """A `lost_end_layer` of 0 selects the load of the running replay, if there is one."""
+        """Return the cost model of the nodes in `layer_s`.
+
+        A `lost_end_layer` of 0 selects the load of the running replay, if there is one.
+        """
         estimator, nodes = self._estimator, sorted(layer_s)
         fastest_s = min(layer_s.values())
         load = self._load.get_load(len(nodes))
@@ -371,7 +374,10 @@ class PipelinePlanner:
         self._replanner.schedule_search(has_changed, self._event_at_s)
 
     def _update_capacity_floor(self, now_s: float, view: PipelineView) -> int:
-        """A change of the members or of the throttled nodes ends the floor."""
+        """Update the capacity floor, and return its token count.
+
+        A change of the members or of the throttled nodes ends the floor.
+        """
         key = {name: (node.is_leaving, self.is_degraded(name)) for name, node in view.nodes.items()}
         if key != self._floor_key:
             self._floor_key, self._floor = key, CapacityFloor()

@@ -65,7 +65,9 @@ class Replanner:
         return self._search is not None
 
     def schedule_search(self, has_changed: bool, event_at_s: float) -> None:
-        """The search for a target is random, so it is repeated, most often right after a change.
+        """Start a search for a target or for a step, if one is due.
+
+        The search for a target is random, so it is repeated, most often right after a change.
 
         The end of a transfer starts only a search for a step, which uses that transfer at once.
         """
@@ -158,7 +160,10 @@ class Replanner:
         return [plans[i] for i in self._generator.permutation(len(plans))[: len(plans) // 2 + 1]]
 
     def _update_target(self, found: Routes) -> None:
-        """An incumbent stays unless it is clearly worse, so that its transfers are not wasted."""
+        """Select the target among `found`, the incumbent and the running routes.
+
+        An incumbent stays unless it is clearly worse, so that its transfers are not wasted.
+        """
         target, scorer = self._target, create_target_scorer(self._target)
         running, incumbent = target.snapshot.view.routes, target.routes
         min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else target.min_gain

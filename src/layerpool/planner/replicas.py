@@ -254,7 +254,10 @@ class _Placer:
         return node
 
     def _find_room(self, layer: int, rank: int, reserved_bytes: FloatArray) -> _Room:
-        """`reserved_bytes` are those of the copies that earlier layers have already."""
+        """Return which nodes can take a copy of `layer`, with their memory and link use.
+
+        `reserved_bytes` are those of the copies that earlier layers have already.
+        """
         snapshot, model = self._snapshot, self._snapshot.model
         owner, prompt_owner = self._owners[layer], self._prompt_owners[layer]
         is_new, has_load = self._is_new[:, layer], bool(snapshot.view.demand.running_count)
@@ -328,7 +331,9 @@ class _Placer:
         return shares
 
     def _exclude_throttled_decode_owners(self, layer: int, is_allowed: BoolArray) -> BoolArray:
-        """The transfer of a new copy would use the CPU quota that every decode step waits for.
+        """Return `is_allowed` without the throttled decode owners that need a new copy.
+
+        The transfer of a new copy would use the CPU quota that every decode step waits for.
 
         They stay allowed if the second copy would otherwise be in its owner's failure domain.
         """

@@ -33,7 +33,7 @@ def find_shifted_nodes(snapshot: Snapshot, plans: IntArray, free_bytes: FloatArr
 
 
 def is_shift(snapshot: Snapshot, plan: IntArray) -> bool:
-    """Whether a node has no room for its new layers of `plan` beside its live decode layers."""
+    """Return whether a node lacks memory for its new layers beside its live decode layers."""
     is_decode, is_prompt = snapshot.get_owner_masks(plan)
     pins = (snapshot.view.pinned_holdings.get(node.name, ()) for node in snapshot.nodes)
     is_running = snapshot.create_mask([h.layer for h in held if h.has_cache] for held in pins)

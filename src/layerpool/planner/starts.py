@@ -163,7 +163,10 @@ def _balance_nodes(snapshot: Snapshot, is_used: BoolArray) -> Iterator[IntArray]
 
 
 def _order_nodes(snapshot: Snapshot) -> IntArray:
-    """Switches, and the nodes of each, keep the order of their layers, or else of their disks."""
+    """Return the order of the nodes along each route.
+
+    Switches, and the nodes of each, keep the order of their layers, or else of their disks.
+    """
     topology, layers = snapshot.model.topology, np.arange(snapshot.plan.shape[1])
     weights = snapshot.get_owner_masks(snapshot.plan) + 0.01 * snapshot.is_stored + 1e-9
     # The median ignores the single layers that a failover has scattered.
@@ -232,7 +235,10 @@ def _avoid_cut_links(snapshot: Snapshot) -> list[IntArray]:
 
 
 def _fill_memory(snapshot: Snapshot) -> IntArray:
-    """A node that cannot leave yet keeps exactly its layers, if the others hold the rest."""
+    """Return an initial plan that fills the nodes' memory.
+
+    A node that cannot leave yet keeps exactly its layers, if the others hold the rest.
+    """
     manifest, running_owners = snapshot.model.manifest, snapshot.plan[0]
     is_retained = (snapshot.is_usable & snapshot.is_leaving)[running_owners] & (running_owners >= 0)
     min_count = max(snapshot.min_capacity, min(snapshot.token_count, manifest.max_context_tokens))

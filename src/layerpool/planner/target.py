@@ -152,7 +152,10 @@ class Target:
         return is_ready.tobytes(), bool(snapshot.view.pinned_holdings)
 
     def _update_exchange(self, now_s: float, snapshot: Snapshot) -> None:
-        """An exchange becomes an ordinary recovery if it loses a node, or makes no progress."""
+        """Update `is_exchanging`.
+
+        An exchange becomes an ordinary recovery if it loses a node, or makes no progress.
+        """
         if self.is_exchanging:
             timeout_s = self._parameters.stall_timeout_s + 2 * snapshot.read_s.max()
             self.is_exchanging = bool(now_s - self._transferred_at_s < timeout_s)
@@ -183,7 +186,10 @@ class Target:
             self._stalled_names.update(self._leaving_since_s)
 
     def _update_eviction(self) -> None:
-        """A target that waits for memory takes it from second copies, or is abandoned."""
+        """Update `may_evict`.
+
+        A target that waits for memory takes it from second copies, or is abandoned.
+        """
         if self.is_running:
             self.may_evict = False
         elif self.mode is Mode.RECOVERING or self.is_move_overdue() or self._prevents_preemption():
@@ -214,7 +220,10 @@ class Target:
         return math.log(snapshot.prediction.cycle_s / cycle_s)
 
     def is_critical(self) -> bool:
-        """Such a target goes before second copies, in memory and on the links."""
+        """Return whether the target's predicted gain exceeds `critical_gain`.
+
+        Such a target goes before second copies, in memory and on the links.
+        """
         return self.predict_gain() > self._parameters.critical_gain
 
     def is_urgent(self) -> bool:
@@ -226,11 +235,14 @@ class Target:
         return self.predict_gain() > self._parameters.urgent_gain
 
     def is_move_overdue(self) -> bool:
-        """Whether the running plan must be replaced, at any cost in throughput or second copies."""
+        """Return whether the running plan must be replaced at any cost.
+
+        That cost may be in throughput or in second copies.
+        """
         return self.snapshot.is_plan_undersized or self.has_overdue_owner()
 
     def has_overdue_owner(self) -> bool:
-        """Whether a node that should have left owns layers, although the others can hold them."""
+        """Return whether a node that should have left owns layers that the others can hold."""
         snapshot = self.snapshot
         is_overdue = self.find_overdue_nodes() & ~snapshot.is_usable
         return self.mode is Mode.VACATING and bool(is_overdue[snapshot.plan].any())
@@ -252,7 +264,10 @@ class Target:
 
 
 def _has_lost_cache(previous: Snapshot, snapshot: Snapshot) -> bool:
-    """Whether a warm copy has gone, on which a search may have counted. The nodes are the same."""
+    """Return whether a warm copy has gone, on which a search may have counted.
+
+    The nodes are the same.
+    """
     return bool((previous.is_cached > snapshot.is_cached).any())
 
 

@@ -43,7 +43,10 @@ class Topology:
 
 
 def create_topology(uplinks: Sequence[tuple[str, float]], port_rate: float) -> Topology:
-    """`uplinks` has each node's switch and its rate. An unknown rate is assumed as `port_rate`."""
+    """Return the topology of nodes and switches.
+
+    `uplinks` has each node's switch and its rate. An unknown rate is assumed as `port_rate`.
+    """
     rates = {name: (rate or port_rate) * UPLINK_SHARE if name else np.inf for name, rate in uplinks}
     names = sorted(rates)
     return Topology(

@@ -45,7 +45,7 @@ def predict_transfer_s(snapshot: Snapshot, plan: IntArray) -> float:
 
 
 def awaits_copies(target: Target) -> bool:
-    """Whether a recovery's target gets its cache sooner by copies than by a replay."""
+    """Return whether a recovery's target gets its cache sooner by copies than by a replay."""
     snapshot, plan = target.snapshot, target.plan
     is_source = find_copy_sources(snapshot, snapshot.get_owner_masks(plan)[0])
     layers = np.flatnonzero(is_source.any(axis=0))

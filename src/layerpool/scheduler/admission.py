@@ -228,7 +228,10 @@ class AdmissionControl:
         return [s for s, since_s in self._oversized_since_s.items() if since_s <= deadline_s]
 
     def _has_memory_for(self, token_count: int, candidate: Sequence | None, capacity: int) -> bool:
-        """`candidate` needs no reserve for growth if it would be the only admitted sequence."""
+        """Return whether `token_count` more tokens and one more sequence fit.
+
+        `candidate` needs no reserve for growth if it would be the only admitted sequence.
+        """
         if candidate and not self._admitted:
             return candidate.cache_token_count <= capacity
         has_cache = self.reserved_token_count + token_count <= capacity
@@ -238,7 +241,10 @@ class AdmissionControl:
         return len(self._admitted) + self._prefixes.pinned_extent_count >= MAX_ADMITTED_COUNT
 
     def _count_shares(self, blocked_s: float = 0.0) -> KeyShares:
-        """The queue's head has lacked memory for `blocked_s`."""
+        """Return each key's share of the cache.
+
+        The queue's head has lacked memory for `blocked_s`.
+        """
         sequences = [*self._admitted.values(), *self._waiting.get_sequences()]
         interactive = (s for s in self._admitted.values() if not s.is_batch)
         min_count = 1 if blocked_s >= FEW_STREAMS_TIMEOUT_S else MIN_DOMINANT_SEQUENCE_COUNT

@@ -50,7 +50,10 @@ class BudgetPolicy:
         elapsed_s: float,
         allows_prefill: bool,
     ) -> Budget:
-        """`batch_demand` gets only what it can have without halving the speed of `demand`."""
+        """Return the budget of the next microbatches.
+
+        `batch_demand` gets only what it can have without halving the speed of `demand`.
+        """
         cost = self._create_cost(timing, prompt_timing, demand, batch_demand, elapsed_s)
         model, running_count = cost.decode_model, demand.decode.running_count
         decodes = Work(running_count, demand.decode.running_token_count)
@@ -108,7 +111,10 @@ class BudgetPolicy:
 def _create_budget(
     timing: PipelineTiming, sizes: Sizes, decodes: Work, work: Work, share: BatchShare
 ) -> Budget:
-    """`work` has the decodes and the prefill of one cycle, without those of batch requests."""
+    """Return the budget of a cycle with the selected `sizes`.
+
+    `work` has the decodes and the prefill of one cycle, without those of batch requests.
+    """
     total = work.add_tokens(share.token_count, share.position)
     count, running_count = sizes.microbatch_count, decodes.token_count
     if timing.prefers_one_microbatch(count, *total):

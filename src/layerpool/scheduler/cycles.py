@@ -52,7 +52,10 @@ class DecodeModel:
         self.counts = np.arange(1.0, int(max_count) + 1)[:, None]
 
     def predict_cycles(self, work: Work, token_counts: FloatArray, position: float) -> Cycles:
-        """Each cycle has `work`, and `token_counts` further tokens at `position`."""
+        """Predict the cycle of each count of microbatches.
+
+        Each cycle has `work`, and `token_counts` further tokens at `position`.
+        """
         timing, cost, counts = self.timing, self.timing.cost, self.counts
         total_counts = work.token_count + token_counts
         layer_s = (

@@ -84,7 +84,10 @@ class DelayCost:
         return max(self.running_count, 0.01) * float(weight)
 
     def select_sizes(self, work: Work, prefill_counts: FloatArray, max_gap_s: float) -> Sizes:
-        """`prefill_counts` has the alternatives by microbatch count, and each cycle has `work`."""
+        """Return the microbatch count and the prefill count with the least cost.
+
+        `prefill_counts` has the alternatives by microbatch count, and each cycle has `work`.
+        """
         model, timing = self.decode_model, self.decode_model.timing
         cycles = model.predict_cycles(work, prefill_counts, self.prefill.prefill_position)
         gap_weight = self.stream_weight

@@ -101,7 +101,9 @@ class GrowthPredictor:
     def _count_peak_growth(
         self, sequences: Collection[Sequence], count_growth: Callable[[Sequence], int]
     ) -> int:
-        """Interactive streams get one token in each cycle, and free their entries when they end.
+        """Return the most cache tokens that `sequences` will add at any one time.
+
+        Interactive streams get one token in each cycle, and free their entries when they end.
 
         Any other sequence may be slower, so it counts with its final length throughout.
         """

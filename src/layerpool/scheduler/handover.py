@@ -45,7 +45,7 @@ class HandoverTable:
             handover.progress_s, handover.timeout_s = now_s, INTERRUPTED_TIMEOUT_S
 
     def is_congested(self, now_s: float) -> bool:
-        """Whether replication is too far behind for the prompt route to compute more."""
+        """Return whether replication is too far behind for the prompt route to compute more."""
         oldest = next(iter(self.entries.values()), None)
         return oldest is not None and now_s - oldest.start_s > CONGESTION_AGE_S
 

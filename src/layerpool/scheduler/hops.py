@@ -30,7 +30,10 @@ class HopEstimator:
         token_count: int,
         timing: PipelineTiming,
     ) -> None:
-        """A microbatch of `token_count` tokens spent `residence_s` of `duration_s` on workers."""
+        """Update the moving average of a hop's overhead.
+
+        A microbatch of `token_count` tokens spent `residence_s` of `duration_s` on workers.
+        """
         overhead_s = duration_s - residence_s - token_count * timing.total_hop_token_s
         max_overhead_s = MAX_HOP_RATIO / (1 - MAX_HOP_RATIO) * residence_s
         overhead_s = min(overhead_s, max_overhead_s) / max(len(timing.stage_factors), 1)

@@ -60,7 +60,10 @@ class MicrobatchIssuer:
         self._prefill_resume_s = -math.inf
 
     def pause_prefill(self, now_s: float) -> None:
-        """The first microbatches after a fence carry only decodes."""
+        """Pause prefill for `PREFILL_PAUSE_S`.
+
+        The first microbatches after a fence carry only decodes.
+        """
         self._prefill_resume_s = now_s + PREFILL_PAUSE_S
 
     def update_budget(self, now_s: float, elapsed_s: float, load: Load) -> None:
@@ -84,7 +87,7 @@ class MicrobatchIssuer:
         prompt_policy.update_pacing(self.budget, interactive.prompt, load.total.prefill_position)
 
     def is_decode_microbatch_due(self) -> bool:
-        """Whether the route has room for one, or a result is about to be committed."""
+        """Return whether the route has room for one, or a result is about to be committed."""
         in_flight = self._in_flight
         return in_flight.awaited_decode_count < self.budget.microbatch_count or any(
             batch.route is Route.DECODE and batch.sampled_token_ids is not None

@@ -47,7 +47,7 @@ class KeyShares:
         self._token_counts[sequence.api_key_id] += sequence.reserved_token_count
 
     def has_low_usage(self, sequence: Sequence) -> bool:
-        """Whether the key of the waiting `sequence` stays far below a dominant key with it."""
+        """Return whether the waiting `sequence` leaves its key far below a dominant key."""
         token_count = self._token_counts[sequence.api_key_id]
         if not sequence.has_started:
             token_count += sequence.reserved_token_count

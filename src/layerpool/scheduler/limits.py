@@ -48,7 +48,10 @@ def get_gap_limit_s(decode_gap_s: float, min_limit_s: float = NORMAL_GAP_LIMIT_S
 
 
 def get_stage_work_limit_s(decode_s: float, is_throttled: bool) -> float:
-    """`decode_s` is the time for which the decodes alone use the busiest node in each cycle."""
+    """Return the limit on the busiest node's work in one cycle.
+
+    `decode_s` is the time for which the decodes alone use the busiest node in each cycle.
+    """
     if is_throttled or decode_s > MAX_STAGE_WORK_S:
         return math.inf  # the slowdown has happened, or would pause the streams anyway
     limit_s = min((1 + PREFILL_RATIO) * decode_s, MAX_STAGE_WORK_S)
@@ -80,7 +83,10 @@ class GapLimits:
         elapsed_s: float,
         allows_prefill: bool,
     ) -> PrefillLimit:
-        """`prefill` is that of both routes. Without `allows_prefill`, only replays get any."""
+        """Return the limits on a cycle's token gap and prefill tokens.
+
+        `prefill` is that of both routes. Without `allows_prefill`, only replays get any.
+        """
         timing, ratio, position = model.timing, self._gap_ratio, prefill.prefill_position
         token_counts = np.zeros_like(model.counts)
         if not (prefill.waiting_count or has_batch_prompts):
@@ -115,7 +121,10 @@ class GapLimits:
     def compute_batch_share(
         self, model: DecodeModel, decodes: Work, interactive: Work, demand: Demand
     ) -> BatchShare:
-        """`interactive` has the `decodes` and the prefill of that tier; `demand` is the other's."""
+        """Return the part of a cycle that batch requests get.
+
+        `interactive` has the `decodes` and the prefill of that tier; `demand` is the other's.
+        """
         timing, ratio, position = model.timing, self._gap_ratio, demand.prefill_position
         if demand.running_count:
             position = demand.running_token_count / demand.running_count

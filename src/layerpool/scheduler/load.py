@@ -25,7 +25,10 @@ class Load:
 
 
 def count_load(table: SequenceTable, fitting: Collection[Sequence]) -> Load:
-    """`fitting` are the sequences without cache for which there is memory."""
+    """Return the demand of each service tier.
+
+    `fitting` are the sequences without cache for which there is memory.
+    """
     load, prefilling = Load(), table.queues.prefilling
     for sequence in table.sequences.values():
         if sequence.is_detached:

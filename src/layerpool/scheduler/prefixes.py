@@ -116,7 +116,7 @@ class PrefixCache:
             )
 
     def is_prefix_pending(self, sequence: Sequence) -> bool:
-        """Whether a matched sequence should wait for blocks that another one is computing."""
+        """Return whether a matched sequence should wait for blocks that another is computing."""
         hashes, start = sequence.block_hashes, sequence.prefix_length // BLOCK_TOKEN_COUNT
         other = self._pending.get(hashes[start]) if start < len(hashes) else None
         if other is None or other.is_detached or (other.is_batch and not sequence.is_batch):

@@ -28,7 +28,10 @@ class ProgressTracker:
     def update_sequences(
         self, admitted: dict[int, Sequence], pending: Collection[Sequence]
     ) -> None:
-        """`pending` are the sequences that need prefill, and have or can get memory."""
+        """Update the sequences whose next tokens show progress.
+
+        `pending` are the sequences that need prefill, and have or can get memory.
+        """
         if self._awaited_lengths is None:
             running = (s for s in admitted.values() if s.is_decoding and not s.is_detached)
             heads = (

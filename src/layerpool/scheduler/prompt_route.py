@@ -123,7 +123,10 @@ class PromptRoutePolicy:
         self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
 
     def accepts_sequence(self, sequence: Sequence) -> bool:
-        """Whether the prompt route would compute the next tokens of `sequence` if it had time."""
+        """Return whether the prompt route would compute the next tokens of `sequence`.
+
+        This ignores whether the route has time for them.
+        """
         remaining_count = sequence.prompt_route_end - sequence.issued_length
         min_count, start = MAX_DECODE_ROW_TOKENS, sequence.issued_length
         if sequence.needs_handover:
@@ -156,10 +159,12 @@ class PromptRoutePolicy:
         self._token_counts[sequence.is_short] += token_count
 
     def is_chunk_due(self, now_s: float, in_flight_s: float, is_short: bool) -> bool:
-        """Chunks leave at the pace of the slowest stage, so that no queue delays a short prompt.
+        """Return whether the next prompt chunk may be issued.
 
-        `in_flight_s` is the time that the chunks in flight take on that stage. A short chunk
-        waits only for other short ones.
+        Chunks leave at the pace of the slowest stage, so that no queue delays a short prompt.
+
+        `in_flight_s` is the time that the chunks in flight take on that stage. A short chunk waits
+        only for other short ones.
         """
         if self.timing is None:
             return False

@@ -139,7 +139,10 @@ class Scheduler:
         return failures
 
     def expire_revoked_keys(self, is_key_revoked: Callable[[str], bool]) -> None:
-        """No client can claim a detached sequence of a revoked key, so its blocks go at once."""
+        """Expire the detached sequences of revoked keys.
+
+        No client can claim a detached sequence of a revoked key, so its blocks go at once.
+        """
         self._table.expire_revoked_keys(is_key_revoked)
 
     def take_changed_sequences(self) -> list[Sequence]:
@@ -157,7 +160,10 @@ class Scheduler:
     def set_sampling(
         self, sequence: Sequence, parameters: SamplingParameters, token_index: int | None
     ) -> None:
-        """`parameters` apply to the token at `token_index`, or to all tokens if that is None."""
+        """Set the sampling parameters of `sequence`.
+
+        `parameters` apply to the token at `token_index`, or to all tokens if that is None.
+        """
         sequence.sampling, sequence.sampling_index = parameters, token_index
 
     def requeue_sequence(self, now_s: float, sequence: Sequence) -> None:
@@ -167,7 +173,10 @@ class Scheduler:
     # Cache.
 
     def set_capacity(self, capacity: Capacity) -> None:
-        """Admission obeys `capacity` at once, and preemption from the next `refresh_budget` on."""
+        """Replace the cache capacity.
+
+        Admission obeys `capacity` at once, and preemption from the next `refresh_budget` on.
+        """
         self._cache.capacity = capacity
 
     def get_live_sequence_ids(self) -> set[int]:
@@ -202,7 +211,10 @@ class Scheduler:
     # Epochs.
 
     def start_epoch(self, epoch: int, first_microbatch_id: int, has_prompt_route: bool) -> None:
-        """A plan has become live. Sequence ids start with its epoch, so no leader reuses one."""
+        """Continue under a plan that has become live.
+
+        Sequence ids start with its epoch, so no leader reuses one.
+        """
         table, in_flight, issuer = self._table, self._in_flight, self._issuer
         issuer.has_prompt_route, issuer.is_prompt_route_revoked = has_prompt_route, False
         in_flight.next_microbatch_id = max(in_flight.next_microbatch_id, first_microbatch_id)
@@ -263,7 +275,7 @@ class Scheduler:
         return self._in_flight.get_oldest_awaited_id(lane)
 
     def split_microbatch(self, part_id: int) -> None:
-        """A worker has split the microbatch of which `part_id` is either part."""
+        """Record that a worker has split the microbatch of which `part_id` is either part."""
         self._in_flight.split_microbatch(part_id)
 
     def record_result(

@@ -40,7 +40,10 @@ class PrefillSelector:
         self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
 
     def select_sequence(self, batch: IssuedMicrobatch, is_batch: bool | None) -> Selection | None:
-        """`is_batch` restricts the selection to one service tier."""
+        """Return the next sequence to prefill in `batch`, if any.
+
+        `is_batch` restricts the selection to one service tier.
+        """
         included = set(batch.sequences)
         sequences = [
             s
@@ -68,7 +71,10 @@ class PrefillSelector:
         self._overtaking_token_count = min(credit, MAX_OVERTAKING_TOKEN_COUNT)
 
     def _accepts_on_prompt_route(self, sequence: Sequence) -> bool:
-        """A sequence leaves the decode route once its rows there are committed."""
+        """Return whether the next chunk of `sequence` may take the prompt route.
+
+        A sequence leaves the decode route once its rows there are committed.
+        """
         is_committed = sequence.issued_length == sequence.committed_length
         return (sequence.needs_handover or is_committed) and self._prompt_policy.accepts_sequence(
             sequence
@@ -128,7 +134,10 @@ class PrefillSelector:
         return min(ranks, key=ranks.__getitem__, default=None)
 
     def _select_in_lane(self, is_short: bool, candidates: list[Sequence]) -> Selection | None:
-        """A prompt that has started continues, since the first one may wait for its cache."""
+        """Select the next prompt among the short or among the long `candidates`.
+
+        A prompt that has started continues, since the first one may wait for its cache.
+        """
         if not candidates:
             return None
         first = min(candidates, key=lambda s: s.prefill_priority)

@@ -52,7 +52,10 @@ def validate_table(table: SequenceTable, batches: Iterable[IssuedMicrobatch]) ->
 def _find_violations(
     table: SequenceTable, sequence: Sequence, queue_names: list[str], rows: list[tuple[Route, int]]
 ) -> Iterator[str]:
-    """`rows` has the route and the token count of each of its rows in flight."""
+    """Yield each invariant that `sequence` violates.
+
+    `rows` has the route and the token count of each of its rows in flight.
+    """
     is_listed = table.sequences.get(sequence.request_id) is sequence
     if sequence.state is SequenceState.ENDED or not is_listed:
         yield "is still referenced after its end"

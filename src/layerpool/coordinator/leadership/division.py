@@ -97,7 +97,10 @@ class LayoutManager:
         self._unready_s = get_time_s()
 
     async def update_layout(self, state: ControlState, isolated_names: Collection[str]) -> None:
-        """`isolated_names` cannot reach their peers, so they count for no pipeline's memory."""
+        """Divide the responsive workers into pipelines, and store a changed layout.
+
+        `isolated_names` cannot reach their peers, so they count for no pipeline's memory.
+        """
         now_s, layout = get_time_s(), state.layout
         reports = {
             name: session.report
@@ -204,7 +207,10 @@ class LayoutManager:
         return leader.load.cache_token_count + leader.load.growth_token_count
 
     def _may_split(self, now_s: float, node_count: int) -> bool:
-        """The nodes of a new pipeline serve nothing until all have vacated and loaded layers."""
+        """Return whether the pool is settled, and its load allows another pipeline.
+
+        The nodes of a new pipeline serve nothing until all have vacated and loaded layers.
+        """
         loads = [leader.load for leader in self._router.leaders.values()]
         stream_count = sum(load.running_count + load.waiting_count for load in loads)
         is_change_allowed = (

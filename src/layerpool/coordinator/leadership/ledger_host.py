@@ -79,7 +79,10 @@ class LedgerHost:
                 self._claim_task = self._tasks.start_task(follow)
 
     async def update_claim(self, state: ControlState, lease_id: int) -> None:
-        """The longest-running coordinator claims the ledger, and keeps it until its lease ends."""
+        """Claim the ledger if it has no holder and this coordinator is next.
+
+        The longest-running coordinator claims the ledger, and keeps it until its lease ends.
+        """
         if state.ledger is None and next(iter(state.coordinators), None) == self._endpoint.name:
             claim = format_claim(self._endpoint.name, lease_id).encode()
             await self._store.commit({LEDGER_KEY: claim}, [], {LEDGER_KEY: 0}, lease_id)

@@ -60,7 +60,10 @@ class SearchAccount:
         self._refilled_s = -math.inf
 
     def get_tick_interval_s(self, is_running: bool) -> float:
-        """Tokens wait for no tick of a running pipeline, so those share `MAX_TICKS_PER_S`."""
+        """Return the interval between a pipeline's ticks.
+
+        Tokens wait for no tick of a running pipeline, so those share `MAX_TICKS_PER_S`.
+        """
         interval_s = len(self._budget.weights) / MAX_TICKS_PER_S if is_running else 0.0
         return min(max(interval_s, TICK_INTERVAL_S), MAX_TICK_INTERVAL_S)
 

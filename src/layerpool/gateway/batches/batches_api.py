@@ -102,7 +102,10 @@ def _describe_batch(batch: BatchRecord, ticket: Ticket | None) -> JsonObject:
 
 
 def _describe_result_file(name: str, batch: BatchRecord, content: Content) -> JsonObject:
-    """The id moves to OpenAI's field at the end, because programs take that as a whole file."""
+    """Return a batch's final and partial id fields for the result file `name`.
+
+    The id moves to OpenAI's field at the end, because programs take that as a whole file.
+    """
     file_id = content.file_id if content.line_count else None
     return {
         f"{name}_file_id": file_id if batch.has_ended else None,
@@ -215,7 +218,10 @@ class BatchesApi:
         return await layout.read_values(self._store, layout.TICKET_PREFIX, Ticket)
 
     async def _read_batch(self, request: web.Request) -> tuple[BatchRecord, Ticket | None, int]:
-        """Also return the ticket's revision. Only an administrator's route has `key_id`."""
+        """Return the batch, its ticket and the ticket's revision.
+
+        Only an administrator's route has `key_id`.
+        """
         batch_id = request.match_info["id"]
         key_id = request.match_info.get("key_id", request[API_KEY].id)
         if not (batch_id + key_id).isascii():

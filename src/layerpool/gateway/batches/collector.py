@@ -24,7 +24,10 @@ async def discard_upload(store: Store, marker_key: str, marker: Entry) -> None:
 
 
 async def delete_file(store: Store, record: FileRecord) -> None:
-    """The parts remain while an unfinished batch reads them."""
+    """Delete a file's record, and mark its parts as garbage.
+
+    The parts remain while an unfinished batch reads them.
+    """
     content = record.content
     puts = {layout.GARBAGE_PREFIX + content.file_id: msgspec.msgpack.encode(content.part_count)}
     await store.commit(puts, [layout.get_file_key(record.key_id, content.file_id)])
@@ -82,7 +85,10 @@ class Collector:
                 await store.commit({}, [layout.get_batch_key(batch.key_id, batch.batch_id)])
 
     async def _delete_parts(self, file_id: str, part_count: int) -> None:
-        """A result file can have parts beyond `part_count`, from before a failover."""
+        """Delete all parts of a file, and then its garbage marker.
+
+        A result file can have parts beyond `part_count`, from before a failover.
+        """
         for start in range(0, part_count, DELETE_KEY_COUNT):
             indexes = range(start, min(start + DELETE_KEY_COUNT, part_count))
             await self._store.commit({}, [layout.get_part_key(file_id, i) for i in indexes])

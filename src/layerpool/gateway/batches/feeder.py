@@ -85,10 +85,12 @@ class Feeder:
         lines: list[tuple[Line, list[Request]]],
         handle_line: Callable[[Line, list[Request], ApiError | None], None],
     ) -> None:
-        """Each line comes with the requests of an earlier, incomplete admission.
+        """Prepare and admit `lines`.
 
-        `handle_line` gets the requests of all its choices, or the error that is its result.
-        One call of a thread prepares all lines, because each costs iterations of the event loop.
+        Each line comes with the requests of an earlier, incomplete admission.
+
+        `handle_line` gets the requests of all its choices, or the error that is its result. One
+        call of a thread prepares all lines, because each costs iterations of the event loop.
         """
         async with self._locks[batch.key_id]:
             await self._wait_for_room(batch.key_id)
@@ -159,7 +161,10 @@ class Feeder:
             self._wait_reasons.pop(key_id, None)
 
     def _create_choices(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
-        """Without a pipeline that can hold a line now, its stream selects one later."""
+        """Return the choices of `records`, with a pipeline if one can hold them.
+
+        Without a pipeline that can hold a line now, its stream selects one later.
+        """
         with contextlib.suppress(PoolUnavailableError, PromptTooLargeError):
             return self._admissions.assign_pipelines(records)
         return [create_choice(record, value, None) for record, value in records]

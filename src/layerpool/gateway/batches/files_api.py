@@ -192,7 +192,10 @@ class FilesApi:
         )
 
     async def _send_revoked_content(self, request: web.Request) -> web.StreamResponse:
-        """An administrator can save the results of a key that can no longer read them."""
+        """Send the content of a revoked key's file.
+
+        An administrator can save the results of a key that can no longer read them.
+        """
         key_id, file_id = request.match_info["key_id"], request.match_info["id"]
         if not self._api_keys.is_revoked(key_id):
             message = f"key {key_id[:100]!r} is not revoked; only the key itself reads its files"
@@ -201,7 +204,10 @@ class FilesApi:
         return await self._send_content(request, record.content)
 
     async def _send_content(self, request: web.Request, content: Content) -> web.StreamResponse:
-        """After an error, the connection ends before `Content-Length`, which clients detect."""
+        """Stream `content` from the store as the response.
+
+        After an error, the connection ends before `Content-Length`, which clients detect.
+        """
         response = web.StreamResponse(headers={"X-Accel-Buffering": "no"})
         response.content_type = "application/octet-stream"
         response.content_length = content.size_bytes

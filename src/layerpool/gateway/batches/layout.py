@@ -120,7 +120,10 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def create_object_id(prefix: Literal["file-", "batch_"]) -> str:
-    """Ids sort by their time, so a list's page can follow an object that has been deleted."""
+    """Return a new id that starts with `prefix`.
+
+    Ids sort by their time, so a list's page can follow an object that has been deleted.
+    """
     return f"{prefix}{int(get_unix_time_s() * 1e6):014x}{get_random().randbytes(9).hex()}"
 
 
@@ -160,7 +163,10 @@ async def read_file(store: Store, key_id: str, file_id: str) -> tuple[FileRecord
 
 
 async def read_any_file(store: Store, key_id: str, file_id: str) -> FileRecord | Content:
-    """A result file of an unfinished batch has no record. Its `Content` has the saved lines."""
+    """Return a file's record, or the `Content` of an unfinished batch's result file.
+
+    A result file of an unfinished batch has no record. Its `Content` has the saved lines.
+    """
     with contextlib.suppress(ApiError):
         return (await read_file(store, key_id, file_id))[0]
     for batch in await read_unfinished_batches(store, key_id):

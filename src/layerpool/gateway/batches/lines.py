@@ -54,7 +54,10 @@ class LineSplitter:
         self._length = 0  # of `_pieces`
 
     def split_data(self, data: bytes) -> list[Line]:
-        """Empty `data` ends the file. The first call needs 4 bytes, unless the file has fewer."""
+        """Return the lines that `data` completes.
+
+        Empty `data` ends the file. The first call needs 4 bytes, unless the file has fewer.
+        """
         if self._decoder is None:
             if data.startswith(_ARCHIVE_SIGNATURES):
                 problem = "is a workbook or an archive; save it as text, or extract it"
@@ -101,7 +104,7 @@ class FileValidator:
         return self._splitter.line_count
 
     def validate_data(self, data: bytes) -> None:
-        """Takes the same `data` as `LineSplitter.split_data`."""
+        """Validate the lines that `data` completes. `data` is as for `LineSplitter.split_data`."""
         for line in self._splitter.split_data(data):
             self._validate_line(line)
         if not (data or self.line_count):

@@ -49,7 +49,10 @@ class PartEncoder:
 
 
 async def read_content(store: Store, content: Content) -> AsyncIterator[bytes]:
-    """Raises `StoreUnavailableError`, or `ApiError` if the file is deleted meanwhile."""
+    """Yield the decompressed parts of a file.
+
+    Raise `StoreUnavailableError`, or `ApiError` if the file is deleted meanwhile.
+    """
     for start in range(0, content.part_count, READ_PART_COUNT):
         indexes = range(start, min(start + READ_PART_COUNT, content.part_count))
         store_keys = [layout.get_part_key(content.file_id, index) for index in indexes]

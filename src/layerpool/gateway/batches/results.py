@@ -38,7 +38,10 @@ class LineLabel(NamedTuple):
 
 
 async def gather_results(calls: Iterable[Awaitable[T]]) -> list[T]:
-    """Unlike `asyncio.gather`, this leaves no call running beside the next `BatchRun`."""
+    """Return the results of `calls`, and cancel the others if one fails.
+
+    Unlike `asyncio.gather`, this leaves no call running beside the next `BatchRun`.
+    """
     tasks = list(map(asyncio.ensure_future, calls))
     try:
         return await asyncio.gather(*tasks)
@@ -109,7 +112,10 @@ class ResultWriter:
     async def add_error(
         self, label: LineLabel, requests: list[Request], error: ApiError | Failure
     ) -> None:
-        """An `ApiError` is the endpoint's answer. A `Failure` is why the line has none."""
+        """Abandon a line's requests, and write its error.
+
+        An `ApiError` is the endpoint's answer. A `Failure` is why the line has none.
+        """
         for request in reversed(requests):
             if await self._service.load_request(request.request_id, self.batch.key_id):
                 self._service.ledger.abandon_request(request.request_id)
@@ -146,7 +152,10 @@ class ResultWriter:
         await self._service.wait_for_commit()
 
     async def delete_requests(self, requests: list[Request]) -> None:
-        """Each line's last choice goes first, so that the remaining ones can be found."""
+        """Delete `requests` from the ledger.
+
+        Each line's last choice goes first, so that the remaining ones can be found.
+        """
         for request in reversed(requests):
             if loaded := await self._service.load_request(request.request_id, self.batch.key_id):
                 self._service.ledger.delete_request(loaded)

@@ -75,7 +75,7 @@ class BatchRun:
         self._finished_count = 0  # of `_lines`, as last counted
 
     async def run_batch(self) -> None:
-        """Raises `StoreUnavailableError`."""
+        """Run the batch to its end. May raise `StoreUnavailableError`."""
         writer, batch = self._writer, self._writer.batch
         for requests in await self._load_requests(batch.saved_indexes):
             await writer.delete_requests(requests)
@@ -210,7 +210,10 @@ class BatchRun:
 
 
 def _group_by_tokens(lines: list[_StartedLine]) -> Iterator[list[_StartedLine]]:
-    """Each group ends with the line at which it reaches `RENDER_TOKEN_COUNT`."""
+    """Yield `lines` in consecutive groups.
+
+    Each group ends with the line at which it reaches `RENDER_TOKEN_COUNT`.
+    """
     group, token_count = [], 0
     for line in lines:
         group.append(line)

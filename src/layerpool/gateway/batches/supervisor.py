@@ -77,7 +77,10 @@ class BatchSupervisor:
     async def _finish_batch(
         self, service: LedgerService, feeder: Feeder, tickets: dict[str, Ticket], batch_id: str
     ) -> None:
-        """An unexpected error would stop each ledger's coordinator in turn, so it is logged."""
+        """Run a batch until it has ended, and restart it after an error.
+
+        An unexpected error would stop each ledger's coordinator in turn, so it is only logged.
+        """
 
         def get_ticket() -> Ticket:
             return tickets[batch_id]

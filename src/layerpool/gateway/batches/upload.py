@@ -60,13 +60,19 @@ class Upload:
         await self._commit_writes({store_key: msgspec.msgpack.encode(record)}, [self._marker_key])
 
     async def discard_parts(self) -> None:
-        """If this fails, the collector finds the marker later."""
+        """Discard the parts that this upload has stored.
+
+        If this fails, the collector finds the marker later.
+        """
         with contextlib.suppress(StoreUnavailableError):
             if entry := await self._store.get(self._marker_key):
                 await discard_upload(self._store, self._marker_key, entry)
 
     async def _store_data(self, data: bytes, key_bytes: int) -> None:
-        """`key_bytes` is the stored size of the key's other files."""
+        """Validate `data`, and store the parts that it completes.
+
+        `key_bytes` is the stored size of the key's other files.
+        """
         await asyncio.to_thread(self.validator.validate_data, data)
         self._encoder.append_data(data)
         parts = await self._encoder.take_parts()

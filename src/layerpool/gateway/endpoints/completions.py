@@ -37,7 +37,7 @@ from layerpool.models.interface import JsonObject
 
 
 def _create_envelope(record: RequestRecord, is_chunk: bool) -> JsonObject:
-    """`record` is the first choice's."""
+    """Return the top-level fields of a response or chunk. `record` is the first choice's."""
     chat_object = "chat.completion.chunk" if is_chunk else "chat.completion"
     envelope = {
         "id": record.request.request_id,
@@ -84,7 +84,10 @@ def _get_finish_reason(reason: FinishReason | None, parser: AnswerParser) -> str
 def _create_logprobs(
     api: Api, map_entries: Callable[[Callable[[JsonObject], object]], object], offsets: list[int]
 ) -> JsonObject:
-    """`map_entries` returns the array of a function's results for the tokens' entries."""
+    """Return the `logprobs` object in the format of `api`.
+
+    `map_entries` returns the array of a function's results for the tokens' entries.
+    """
     if api == "chat":
         return {"content": map_entries(lambda entry: entry)}
     return {
@@ -123,7 +126,7 @@ class _ChunkEncoder:
         return b"data: %b\n\n" % encode_json(chunk)
 
     def encode_tokens(self, tokens: list[OutputToken]) -> bytes:
-        """Takes every token from index 0, and returns the chunks of those after the cursor."""
+        """Return the chunks of the tokens after the cursor. Pass every token, from index 0 on."""
         self.token_count += len(tokens)
         if len(tokens) == 1:
             return self._encode_token(*tokens[0])
@@ -215,7 +218,9 @@ async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, 
 
 
 def _ignores_cut_after_finish(request: web.Request) -> bool:
-    """Whether the client may be LiteLLM, which ignores a cut after any choice's `finish_reason`.
+    """Return whether the client may be LiteLLM.
+
+    It ignores a cut after any choice's `finish_reason`.
 
     Its `openai/` provider has the headers of the openai package, and does so only with version 2.
     """
@@ -229,7 +234,10 @@ def _ignores_cut_after_finish(request: web.Request) -> bool:
 async def generate_chunks(
     choices: list[Generation], cursors: list[int], defers_finish: bool = False
 ) -> AsyncGenerator[bytes]:
-    """With `defers_finish`, no `finish_reason` precedes a token of any choice."""
+    """Yield the server-sent events of `choices` after `cursors`.
+
+    With `defers_finish`, no `finish_reason` precedes a token of any choice.
+    """
     record = choices[0].record
     envelope = _create_envelope(record, is_chunk=True)
     if record.includes_usage:

@@ -165,7 +165,10 @@ class ResponseBuilder:
         }
 
     def _hold_logprobs(self, index: int, text: str, is_reasoning: bool, has_content: bool) -> None:
-        """The message has all tokens but those of the reasoning and of the newlines after it."""
+        """Hold the index of a token whose log probabilities belong to the message.
+
+        The message has all tokens but those of the reasoning and of the newlines after it.
+        """
         if is_reasoning:
             self._held_indexes = []
         is_first = not (self._held_indexes or self._is_open(self._message))

@@ -66,7 +66,7 @@ class CallClassifier:
             raise ApiError(503, "generation_failed", str(error)) from None
 
     def is_call(self, text: str, head: regex.Match[str]) -> bool:
-        """Blocks, unless `classify_answer` has run."""
+        """Return whether `text` is a tool call. This blocks, unless `classify_answer` has run."""
         if self._verdict is None:
             self._verdict = _is_call(text, head, self._syntax)
         return self._verdict
@@ -146,7 +146,10 @@ class AnswerParser:
         return True
 
     def _parse_answer_or_call(self) -> bool:
-        """Only the whole text shows whether it is an instance of the response format or a call."""
+        """Wait for the whole text, then continue with a call or with content.
+
+        Only the whole text shows whether it is an instance of the response format or a call.
+        """
         if not self._is_last:
             return False
         match = self._find_match(self._syntax.initial_head, is_anchored=True)
@@ -171,7 +174,7 @@ class AnswerParser:
         return self._add_arguments(self._take_text(self._scanner.find_end(self._text)))
 
     def _parse_keywords(self) -> bool:
-        """Python's keyword arguments are converted to JSON at their end."""
+        """Buffer Python's keyword arguments, and convert them to JSON at their end."""
         self._buffered_arguments += self._take_text(self._scanner.find_end(self._text))
         if not self._scanner.is_complete and not self._is_last:
             return self._add_arguments("")
@@ -192,7 +195,10 @@ class AnswerParser:
         return call.is_complete
 
     def _parse_unnamed_call(self) -> bool:
-        """A stream names a call in its first delta, so arguments wait for a name after them."""
+        """Buffer a call's arguments until its name follows.
+
+        A stream names a call in its first delta, so arguments wait for a name after them.
+        """
         if not self._scanner.is_complete:
             self._buffered_arguments += self._take_text(self._scanner.find_end(self._text))
         match = self._find_match(self._syntax.name_after_arguments, is_anchored=True)
@@ -211,7 +217,7 @@ class AnswerParser:
         return True
 
     def _start_call(self, head: regex.Match[str]) -> None:
-        """`_text` starts with `head`."""
+        """Consume `head`, with which `_text` starts, and begin a call."""
         self._take_text(len(head[0]))
         self.has_call_head = True
         self._scanner = _BracketScanner()
@@ -286,7 +292,10 @@ def _get_name(head: regex.Match[str]) -> str:
 
 
 def _is_call(text: str, head: regex.Match[str], syntax: AnswerSyntax) -> bool:
-    """`text` starts with `head`, and the grammar has admitted it as an answer or as calls."""
+    """Return whether `text` is a tool call rather than an answer.
+
+    `text` starts with `head`, and the grammar has admitted it as an answer or as calls.
+    """
     end = head.end() + _BracketScanner().find_end(text[head.end() :])
     ending = "".join(text[end:].split())
     if ending != "}":

@@ -133,7 +133,10 @@ def _join_parts(content: str | list[ContentPart] | None) -> str:
 
 
 def _create_call(call_id: str, name: str, arguments: Any) -> JsonObject:
-    """Templates expect decoded arguments. Those of a call that was cut short stay text."""
+    """Return a tool call in the form that chat templates take.
+
+    Templates expect decoded arguments. Those of a call that was cut short stay text.
+    """
     with contextlib.suppress(msgspec.DecodeError, RecursionError):
         arguments = decode_exact_json(arguments or "{}")
     return {"id": call_id, "type": "function", "function": {"name": name, "arguments": arguments}}

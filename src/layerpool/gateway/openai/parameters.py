@@ -237,7 +237,10 @@ def parse_body(fields: dict[str, Any], body_type: type[Body], model_name: str) -
 
 
 def create_template_variables(body: ChatBody | ResponseBody) -> JsonObject:
-    """A template ignores the variables that it does not use. `chat_template_kwargs` overrides."""
+    """Return the chat template's variables for the request's reasoning options.
+
+    A template ignores the variables that it does not use. `chat_template_kwargs` overrides.
+    """
     _, effort = body.get_reasoning_effort()
     variables = {"reasoning_effort": effort, "enable_thinking": effort != "none"} if effort else {}
     return variables | body.chat_template_kwargs

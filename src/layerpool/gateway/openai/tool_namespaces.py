@@ -58,7 +58,10 @@ def flatten_tools(value: Any) -> list[Tool]:
 
 
 def _flatten_namespace(namespace: _Entry, path: str) -> list[Tool]:
-    """The namespace's description precedes that of its first function."""
+    """Return the functions of `namespace`, with qualified names.
+
+    The namespace's description precedes that of its first function.
+    """
     if namespace.name is None:
         raise ParameterError(f"{path}.name", "is required")
     tools = []

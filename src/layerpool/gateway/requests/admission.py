@@ -119,7 +119,10 @@ class Admissions:
         self.threads.close()
 
     async def _store_request(self, admit: Admit, generations: list[Generation]) -> None:
-        """The generations exist before the call, because the ledger's updates precede its reply."""
+        """Have the ledger admit and store the request, or raise its refusal.
+
+        The generations exist before the call, because the ledger's updates precede its reply.
+        """
         for generation in generations:
             generation.begin_admission(admit.serial)
             self._registry.table.activate_generation(generation)
@@ -157,7 +160,10 @@ class Admissions:
             raise ApiError(400, "request_too_large", message, "n")
 
     async def _create_records(self, admission: Admission) -> list[tuple[RequestRecord, bytes]]:
-        """A new schema can take a second, which delays only that key's requests with a schema."""
+        """Build and encode the request's records on a thread.
+
+        A new schema can take a second, which delays only that key's requests with a schema.
+        """
         key_id = admission.key.id
         self._registry.table.check_memory(key_id)
         call = partial(encode_records, admission, self._context.model)
@@ -173,7 +179,10 @@ class Admissions:
         return await self.threads.run_call(flow_id, call)
 
     def assign_pipelines(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
-        """The choices of one prompt share a pipeline, for its cache."""
+        """Return the choices of `records`, each with a pipeline.
+
+        The choices of one prompt share a pipeline, for its cache.
+        """
         choices, prompt_pipeline_id = [], None
         for record, encoded_record in records:
             request, prompt_count = record.request, len(record.request.prompt_token_ids)
@@ -185,7 +194,7 @@ class Admissions:
 
 
 def create_choice(record: RequestRecord, value: bytes, pipeline_id: int | None) -> NewChoice:
-    """`value` is the encoded `record`."""
+    """Return the ledger's description of a new choice. `value` is the encoded `record`."""
     request = record.request
     prompt_count = len(request.prompt_token_ids) if record.is_first_of_prompt else 0
     usage = Usage(int(record.choice_index == 0), prompt_count)

@@ -164,14 +164,17 @@ class Generation:
         return self._record_value_count + len(self.output.token_ids) * self._values_per_token
 
     def has_computed_since(self, time_s: float) -> bool:
-        """Whether it has progressed, and its stream is still open on the same pipeline."""
+        """Return whether it has progressed, and its stream is still open on the same pipeline."""
         stream = self._stream
         return bool(stream and self.progress_s > time_s and stream.pipeline_id == self._pipeline_id)
 
     # Commands of the registry and of readers.
 
     def begin_admission(self, serial: int) -> None:
-        """The ledger takes the admission as a report with the status `running`."""
+        """Prepare for the admission with `serial`.
+
+        The ledger takes the admission as a report with the status `running`.
+        """
         self.status, self.serial, self._is_new = "running", serial, True
         self._is_id_sent = False
         if not self._is_background:
@@ -196,7 +199,7 @@ class Generation:
             self.set_status("abandoned")
 
     def end_readers(self, error: ApiError, is_interrupted: bool = False) -> None:
-        """Also stops an interactive request, which stays resumable."""
+        """End all readers with `error`, and stop an interactive request, which stays resumable."""
         if self.status == "running" and not self._is_background:
             self._context.metrics.record_stream_error(error.code)
         self.error = error
@@ -213,7 +216,10 @@ class Generation:
             self.set_status("failed")
 
     def complete_output(self, token_count: int) -> None:
-        """A reader has decoded the last token, which stored tokens may precede."""
+        """Truncate the output to `token_count`, and report it as completed.
+
+        A reader has decoded the last token, which stored tokens may precede.
+        """
         if self.status != "completed" and not self.has_ended:
             self.output.truncate_tokens(token_count)
             self.set_status("completed")
@@ -283,7 +289,10 @@ class Generation:
         ]
 
     def repeat_reports(self) -> None:
-        """The ledger may have lost everything that it had not stored."""
+        """Schedule a report of all that the ledger has not stored.
+
+        The ledger may have lost everything that it had not stored.
+        """
         is_admitting = self.state is None and self.status == "running"
         if (self.is_in_use or self.is_unconfirmed) and not is_admitting:
             self._reported_count = self.state.token_count if self.state else 0
@@ -331,7 +340,10 @@ class Generation:
         self._wake_readers()
 
     def apply_resumed_state(self, state: RequestState) -> None:
-        """A resume continues after the stored tokens, even if an open stream lags behind them."""
+        """Apply `state`, and close a stream that has fewer tokens than it.
+
+        A resume continues after the stored tokens, even if an open stream lags behind them.
+        """
         if state.token_count > len(self.output.token_ids):
             self._close_stream()
         self.apply_state(state)
@@ -412,7 +424,10 @@ class Generation:
         self._wake_readers()
 
     def _open_stream(self) -> None:
-        """Only known tokens give a resume priority: a client's cursor cannot be verified."""
+        """Open a stream that continues after the known tokens.
+
+        Only known tokens give a resume priority: a client's cursor cannot be verified.
+        """
         request, token_ids = self.record.request, list(self.output.token_ids)
         if token_ids:
             request = replace(request, is_resumed=True)
@@ -433,7 +448,10 @@ class Generation:
             stream.close()
 
     def _handle_stream_change(self) -> None:
-        """Without new tokens, the stream has failed or its prefill has advanced."""
+        """Record the stream's progress, and receive its tokens.
+
+        Without new tokens, the stream has failed or its prefill has advanced.
+        """
         if self._stream is not None:
             self.progress_s = get_time_s()
             self._context.schedule_report(self, self._urgency)
@@ -481,7 +499,10 @@ class Generation:
         self._token_s = now_s
 
     def _end_attempt(self, outcome: str) -> None:
-        """A request that the ledger has not admitted is logged as a refusal instead."""
+        """Write the current attempt to the request log.
+
+        A request that the ledger has not admitted is logged as a refusal instead.
+        """
         attempt, self._attempt = self._attempt, None
         if attempt and self.state and (request_log := self._context.request_log):
             if (error := self._failure or self.error) and outcome != "completed":

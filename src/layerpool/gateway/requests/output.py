@@ -59,7 +59,10 @@ class Output:
     def add_generated_tokens(
         self, token_ids: list[int], logprobs: dict[int, TokenLogprobs]
     ) -> None:
-        """`is_scanned` must be True. The new tokens' entries are removed from `logprobs`."""
+        """Append `token_ids`, and scan them for stop strings.
+
+        `is_scanned` must be True. The new tokens' entries are removed from `logprobs`.
+        """
         start = len(self.token_ids)
         self.token_ids += token_ids
         if self._has_stop_strings:

@@ -183,7 +183,7 @@ class GenerationRegistry:
             raise PoolUnavailableError(message)
 
     def is_paused(self, generation: Generation) -> bool:
-        """Whether a background request waits for a slot, or for the end of a long outage."""
+        """Return whether a background request waits for a slot, or for the end of a long outage."""
         if self._backend.is_ready():
             self._ready_s = get_time_s()  # the supervision may not have seen the outage end yet
         is_outage = get_time_s() - self._ready_s > self._stall_timeout_s
@@ -223,7 +223,7 @@ class GenerationRegistry:
             yield choices + others
 
     def _has_failed_clients(self) -> bool:
-        """Whether a connection that closes now may have been left because of this gateway."""
+        """Return whether a connection that closes now may have been left due to this gateway."""
         self._detect_freeze()
         was_frozen = get_boot_time_s() - self._freeze_end_s < MIN_FREEZE_S
         return was_frozen or self._backend.is_isolated() or not self._is_accepting
@@ -294,7 +294,10 @@ class GenerationRegistry:
     async def _read_request(
         self, request_id: str, key: ApiKey, is_streamed: bool
     ) -> tuple[RequestRecord, RequestState]:
-        """A stream of a request in memory resumes without the ledger, and waits for its grant."""
+        """Return a request's record and state.
+
+        A stream of a request in memory resumes without the ledger, and waits for its grant.
+        """
         known = self.table.find_generation(request_id)
         access = Access("read", request_id, key.id)
         if known and known.state and known.state.key_id == key.id and is_streamed:
@@ -328,7 +331,10 @@ class GenerationRegistry:
                     raise RequestNotFoundError(request_id)
 
     async def read_record(self, request_id: str, state: RequestState) -> RequestRecord:
-        """A store error also fails the reads in the queue, so none waits for two timeouts."""
+        """Read and decode a request's record, within its key's share of reads.
+
+        A store error also fails the reads in the queue, so none waits for two timeouts.
+        """
         previous_error = self._lookup_error
         async with self._lookup_semaphores[state.key_id]:
             if self._lookup_error is not previous_error:
@@ -408,7 +414,7 @@ class GenerationRegistry:
         await self._tasks.supervise_tasks()
 
     async def follow_model_change(self, model_changed: asyncio.Event) -> None:
-        """Once the event is set, end every unfinished request and refuse all others."""
+        """Wait for `model_changed`, then end every unfinished request and refuse all others."""
         await model_changed.wait()
         name = self.context.model.manifest.name
         message = f"the pool no longer serves {name!r}; send the request again"

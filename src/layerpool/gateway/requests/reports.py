@@ -44,7 +44,10 @@ class ReportSender:
                 self._send_batch(itertools.islice(queue, MAX_PERIODIC_REPORT_COUNT))
 
     def _send_batch(self, generations: Iterable[Generation]) -> None:
-        """Without a connection the reports are dropped, since the next one repeats them all."""
+        """Send the reports of `generations` to the ledger.
+
+        Without a connection the reports are dropped, since the next one repeats them all.
+        """
         if not (generations := list(generations)):
             return
         for generation in generations:

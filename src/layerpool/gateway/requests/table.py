@@ -41,7 +41,10 @@ class GenerationTable:
         return [key_id for key_id, count in self._key_value_counts.items() if count]
 
     def activate_generation(self, generation: Generation) -> None:
-        """Also call this now and then for an active one, to count its new tokens."""
+        """Mark `generation` as active, and count its values.
+
+        Call this periodically for an active one too, to count its new tokens.
+        """
         request_id, value_count = generation.request_id, generation.value_count
         if request_id in self._idle:
             self._idle_value_count -= self._idle.pop(request_id)[2]

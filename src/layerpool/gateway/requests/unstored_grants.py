@@ -88,7 +88,7 @@ class UnstoredGrants:
             os.fsync(file)
 
     def _read_counts(self) -> dict[str, int]:
-        """A missing or torn file has none."""
+        """Return the counts in the file, or none if it is missing or torn."""
         with contextlib.suppress(OSError):
             data, start = self._path.read_bytes(), 2 * FIELD_BYTES
             content = data[start : start + int.from_bytes(data[:FIELD_BYTES])]

@@ -88,7 +88,10 @@ class _PoolPlanner:
         )
 
     def can_serve_full_context(self, members: Iterable[str], token_count: int | None = 0) -> bool:
-        """The condition for dividing nodes: room for the longest request, and for `token_count`."""
+        """Return whether `members` can hold the longest request, and `token_count` tokens.
+
+        This is the condition for dividing nodes.
+        """
         if token_count is None:  # the pipeline's leader has not counted its streams
             return False
         names = (n for n in members if n in self.nodes and n not in self.draining_names)
@@ -100,7 +103,7 @@ class _PoolPlanner:
         return self.can_serve(node for node in members if node not in self.draining_names)
 
     def blocks_drain(self, pipeline: _Pipeline) -> bool:
-        """Whether `pipeline` needs a draining member that the pool as a whole does not need."""
+        """Return whether `pipeline` needs a draining member that the whole pool does not need."""
         return (
             any(node in self.draining_names for node in pipeline.nodes)
             and self.can_serve(pipeline.nodes)
@@ -145,7 +148,10 @@ class _PoolPlanner:
         return max(1, len(self.pipelines) // PIPELINES_PER_CHANGE)
 
     def remove_absent_nodes(self, absent_durations_s: dict[str, float]) -> None:
-        """A pipeline that cannot run keeps its absent members, which may return with its cache."""
+        """Remove the members that have been absent for `ABSENCE_TIMEOUT_S`.
+
+        A pipeline that cannot run keeps its absent members, which may return with its cache.
+        """
         for pipeline in self.pipelines.values():
             timeout_s = ABSENCE_TIMEOUT_S if self.can_serve(pipeline.nodes) else math.inf
             pipeline.nodes = [
@@ -226,7 +232,10 @@ class _PoolPlanner:
             )
 
     def assign_nodes(self, names: list[str]) -> None:
-        """The nodes of a zone without a pipeline serve in those of other zones."""
+        """Distribute `names` among the pipelines of their zones.
+
+        The nodes of a zone without a pipeline serve in those of other zones.
+        """
         for zone in self.zones.counts:
             pipelines = self.list_pipelines(zone) or self.active_pipelines
             self.distribute_nodes(self.filter_nodes(names, zone), pipelines)
@@ -388,7 +397,9 @@ class _PoolPlanner:
                 pipeline.leaving_nodes.append(node)
 
     def adapt_pipelines(self, may_fetch: bool, may_split: bool) -> None:
-        """Without `may_fetch`, a pipeline is added only if its members have its weights on disk.
+        """Dissolve, add and balance pipelines, towards each zone's count.
+
+        Without `may_fetch`, a pipeline is added only if its members have its weights on disk.
 
         Until then they serve in the present pipelines, and so do nodes that join.
         """

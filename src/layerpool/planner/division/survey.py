@@ -77,7 +77,10 @@ def _list_ratios(rounds: list[Ratios]) -> NDArray[np.float64]:
 def _estimate_uplink_ratio(
     group: list[str], groups: list[list[str]], rounds: list[Ratios]
 ) -> float:
-    """Other traffic takes a part of the uplink, so the highest sum is the closest."""
+    """Return the rate of the uplink of `group`, as a ratio of the port rate.
+
+    Other traffic takes a part of the uplink, so the highest sum is the closest.
+    """
     inside = set(group)
     outside = set[str]().union(*groups) - inside
     return max(

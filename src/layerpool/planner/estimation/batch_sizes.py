@@ -19,7 +19,10 @@ MIN_BATCH_COUNT = 1e-100  # a smaller decayed count is about to underflow
 
 
 def get_size_class(token_count: int) -> int:
-    """Token counts in one class are less than a factor of 2 apart."""
+    """Return the size class of a microbatch.
+
+    Token counts in one class are less than a factor of 2 apart.
+    """
     return token_count.bit_length()
 
 

@@ -77,7 +77,10 @@ class LoadEstimator:
             self._stream_counts.record_value(self._measured_s, count)
 
     def _record_tokens(self, previous: PipelineView, view: PipelineView) -> None:
-        """Prompts arrive in bursts, so they count when their streams end and free their entries."""
+        """Update the moving sums of generated tokens and prompt tokens.
+
+        Prompts arrive in bursts, so they count when their streams end and free their entries.
+        """
         generated_count = view.generated_token_count - previous.generated_token_count
         freed_count = view.computed_token_count - previous.computed_token_count
         freed_count -= view.demand.used_token_count - previous.demand.used_token_count
@@ -97,7 +100,10 @@ class LoadEstimator:
         return Load(stream_count, prompt_ratio, self._context_tokens)
 
     def get_replay_load(self, node_count: int) -> Load:
-        """Resumed streams decode in every cycle, and leave less of it to the replay."""
+        """Return the expected load during a replay.
+
+        Resumed streams decode in every cycle, and leave less of it to the replay.
+        """
         load = self.get_load(node_count)
         paused_count = max(load.stream_count - self._min_running_count, 1)
         resumed_ratio = min(self._resumed_count / paused_count, 1.0)

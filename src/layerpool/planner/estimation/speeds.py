@@ -252,7 +252,10 @@ class Estimator:
         return tuple(selected)
 
     def _is_probe_redundant(self, now_s: float, estimate: NodeEstimate) -> bool:
-        """Whether samples show that a slowdown lasts. A probe uses up the node's CPU quota."""
+        """Return whether samples show that a slowdown lasts.
+
+        A probe uses up the node's CPU quota.
+        """
         max_healthy_s = SPEED_TOLERANCE * self._common_slowdown * estimate.recent_expected_s
         return (
             estimate.is_degraded
@@ -403,7 +406,10 @@ class Estimator:
         )
 
     def _record_degraded_probe(self, now_s: float, node: str, cost: LayerCost) -> None:
-        """Only probes raise the estimate: a throttled node runs short bursts at full speed."""
+        """Update the estimate of a degraded node from a probe.
+
+        Only probes raise the estimate: a throttled node runs short bursts at full speed.
+        """
         estimate, layer_s = self.nodes[node], self._convert_cost(cost)
         full_share_s = now_s - max(estimate.throttled_at_s, estimate.degraded_at_s)
         if full_share_s > MAX_PROBE_INTERVAL_S + estimate.hold_down_s:

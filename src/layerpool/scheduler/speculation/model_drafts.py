@@ -98,7 +98,10 @@ class ModelDrafter:
                 self._mean_ratio += (ratio - self._mean_ratio) / AVERAGED_JOB_COUNT
 
     def _list_streams(self) -> list[Stream]:
-        """A prompt is included, so that both models compute it at the same time."""
+        """Return the streams for which the draft model runs.
+
+        A prompt is included, so that both models compute it at the same time.
+        """
         if len(self._admitted) > 2 * MAX_MODEL_STREAM_COUNT:
             return []
         max_length = MAX_MODEL_CONTEXT_TOKENS - MAX_DRAFT_COUNT

@@ -74,7 +74,10 @@ class DraftPolicy:
             self.max_count = max(int(max_count), 0)
 
     def record_round_trip(self, batch: IssuedMicrobatch, duration_s: float) -> None:
-        """`batch` has a row of every admitted sequence, so it has queued nowhere."""
+        """Record a round trip for the cost fit, if `batch` consists of a few decode rows.
+
+        `batch` has a row of every admitted sequence, so it has queued nowhere.
+        """
         if 0 < batch.decode_row_count == len(batch.rows) <= MAX_STREAM_COUNT:
             draft_count = len(batch.token_ids) / len(batch.rows) - 1
             self._get_fit(len(batch.rows)).record_round_trip(draft_count, duration_s)
@@ -87,7 +90,10 @@ class DraftPolicy:
         return len(gains), sum(gains)
 
     def record_cycle(self, token_count: int, draft_count: int, wait_s: float) -> None:
-        """A stream has waited `wait_s` for a draft of `draft_count`, and got `token_count`."""
+        """Update the moving averages of a cycle's tokens and duration.
+
+        A stream has waited `wait_s` for a draft of `draft_count`, and got `token_count`.
+        """
         cycle_ratio = 1 + (draft_count * self.token_s + wait_s) / self.cycle_s
         self._mean_token_count += (token_count - self._mean_token_count) / AVERAGED_CYCLE_COUNT
         self._mean_cycle_ratio += (cycle_ratio - self._mean_cycle_ratio) / AVERAGED_CYCLE_COUNT

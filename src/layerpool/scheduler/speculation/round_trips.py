@@ -27,7 +27,10 @@ class RoundTripFit:
     denominator: float = 0.0
 
     def record_round_trip(self, draft_count: float, duration_s: float) -> None:
-        """`draft_count` is the mean of the microbatch's rows."""
+        """Update the fit of a round trip's duration against its count of drafts.
+
+        `draft_count` is the mean of the microbatch's rows.
+        """
         (short_count, short_s), (long_count, long_s) = sorted(
             [(self.last_count, self.last_duration_s), (draft_count, duration_s)]
         )

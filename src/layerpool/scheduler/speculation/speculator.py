@@ -39,7 +39,10 @@ class Speculator:
         self._first_microbatch_id = 0  # of the newest plan
 
     def enable_drafts(self, get_granted_count: Callable[[str], int]) -> None:
-        """No draft extends an output beyond `get_granted_count` of its request id."""
+        """Enable speculation.
+
+        No draft extends an output beyond `get_granted_count` of its request id.
+        """
         self._get_granted_count = get_granted_count
 
     def update_load(self, capacity: Capacity, demand: CacheDemand, microbatch_count: int) -> None:
@@ -52,7 +55,10 @@ class Speculator:
             del self.streams[sequence_id]
 
     def start_epoch(self, next_microbatch_id: int) -> None:
-        """The next rows may pass other owners than the earlier drafts, or follow a fence."""
+        """Forget the accepted positions of all earlier drafts.
+
+        The next rows may pass other owners than the earlier drafts, or follow a fence.
+        """
         self._first_microbatch_id = next_microbatch_id
         for stream in self.streams.values():
             stream.accepted_positions = range(0)
@@ -74,7 +80,10 @@ class Speculator:
     # Drafts.
 
     def record_tokens(self, sequence: Sequence) -> None:
-        """`sequence` has new tokens, and continues. Judge its last proposals, and look one up."""
+        """Evaluate the last proposals for `sequence`, and look up a new one.
+
+        `sequence` has new tokens, and continues.
+        """
         max_count = self.count_allowed_tokens(sequence) if self.policy.max_count else 0
         if not max_count and sequence.sequence_id not in self.streams:
             return
@@ -120,7 +129,10 @@ class Speculator:
         token_ids: list[int],
         sampling: list[SamplingParameters],
     ) -> None:
-        """`sampling` has the parameters after each of the first `token_ids` at `token_index`."""
+        """Attach `sampling` to the sequence's draft, if that is still the current one.
+
+        `sampling` has the parameters after each of the first `token_ids` at `token_index`.
+        """
         stream = self.streams.get(sequence.sequence_id) if sampling else None
         if stream and (stream.draft.token_index, stream.draft.token_ids) == (
             token_index,
@@ -131,7 +143,10 @@ class Speculator:
     # Rows.
 
     def extend_row(self, batch: IssuedMicrobatch, sequence: Sequence, row: Row) -> Row:
-        """`row` is a decode row, whose tokens are the last ones of `batch`."""
+        """Return `row` with the sequence's draft tokens appended.
+
+        `row` is a decode row, whose tokens are the last ones of `batch`.
+        """
         if (stream := self.streams.get(row.sequence_id)) is None:
             return row
         positions, stream.accepted_positions = stream.accepted_positions, range(0)
