@@ -323,7 +323,9 @@ class Coordinator:
                 )
             if not is_ready:
                 conditions.append(describe_outage(outage, name))
-        cutovers = [x for leader in self._leaders.values() for x in leader.take_new_cutovers()]
+        cutovers = [
+            cutover for leader in self._leaders.values() for cutover in leader.take_new_cutovers()
+        ]
         moves = [describe_cutover(cutover) for cutover in cutovers if cutover.moves]
         measures = measure_pool(reports, conditions)
         measures.move_count = len(moves)
@@ -347,7 +349,10 @@ class Coordinator:
     async def get_status(self) -> PoolStatus:
         await self._silence.wait_for_reconnections(self.is_ready)
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
-        statuses = sorted((p for reply in replies for p in reply.pipelines), key=lambda p: p.epoch)
+        statuses = sorted(
+            (pipeline for reply in replies for pipeline in reply.pipelines),
+            key=lambda pipeline: pipeline.epoch,
+        )
         pipelines = {status.pipeline_id: status for status in statuses}
         members = {name: member for reply in replies for name, member in reply.members.items()}
         nodes, outage, warnings = self._describe_pool(members)
@@ -415,7 +420,9 @@ class Coordinator:
     async def _monitor_pool(self) -> None:
         while True:
             sessions = self._workers.sessions.values()
-            has_origin = any(s.registration.is_origin and s.is_responsive for s in sessions)
+            has_origin = any(
+                session.registration.is_origin and session.is_responsive for session in sessions
+            )
             missing_layers = frozenset() if has_origin else self._layer_files.missing_layers
             for leader in self._leaders.values():
                 leader.controller.set_missing_layers(missing_layers)
@@ -568,7 +575,11 @@ class Coordinator:
         counts = {name: report.worker_count for name, report in self._peers.get_reports().items()}
         counts[self._settings.name] = self._workers.count_responsive_sessions()
         max_count = max(counts.values())
-        return [n for n in self._state.coordinators if 2 * counts.get(n, max_count) >= max_count]
+        return [
+            name
+            for name in self._state.coordinators
+            if 2 * counts.get(name, max_count) >= max_count
+        ]
 
     async def _follow_control_state(self) -> None:
         watch = self._store.watch_prefix(CONTROL_PREFIX)
@@ -669,7 +680,9 @@ class Coordinator:
             if self._pipeline_ids.get(name) == pipeline_id and session.is_responsive
         ]
         # After a handover without a silence, the reports may have been slow until just now.
-        current_sessions = [s for s in sessions if s.has_recent_report and not s.expected_s]
+        current_sessions = [
+            session for session in sessions if session.has_recent_report and not session.expected_s
+        ]
         wait_s = MEMBER_WAIT_S if current_sessions == sessions else SLOW_MEMBER_WAIT_S
         endpoint, epoch = self._endpoint, self._max_epochs.get(pipeline_id, 0)
         self._leaders[pipeline_id] = leader = PipelineLeader(

@@ -56,11 +56,16 @@ class _KeysQuery(msgspec.Struct):
 
 def _shorten_status(status: PoolStatus) -> PoolStatus:
     """Omit the nodes' statistics and older cutovers, which are most of a large pool's status."""
-    times_s = (cutover.unix_time_s for x in status.pipelines for cutover in x.cutovers)
+    times_s = (
+        cutover.unix_time_s for pipeline in status.pipelines for cutover in pipeline.cutovers
+    )
     oldest_s = min(heapq.nlargest(MINIMAL_CUTOVER_COUNT, times_s), default=0.0)
     pipelines = [
-        replace(x, cutovers=[cutover for cutover in x.cutovers if cutover.unix_time_s >= oldest_s])
-        for x in status.pipelines
+        replace(
+            pipeline,
+            cutovers=[cutover for cutover in pipeline.cutovers if cutover.unix_time_s >= oldest_s],
+        )
+        for pipeline in status.pipelines
     ]
     nodes = [replace(node, statistics={}) for node in status.nodes]
     return replace(status, pipelines=pipelines, nodes=nodes)

@@ -204,8 +204,8 @@ class _StatusCollector(Collector):
             ("rebalancing_enabled", "1 if layers move for speed.", status.is_rebalancing_enabled),
             ("single_copy_layers", "Layers whose cache is on one node only.", single_copy_count),
             ("critical_nodes", "Nodes whose loss would stop the pool.", critical_count),
-            ("requests_running", "Requests decoding.", sum(x.running_count for x in loads)),
-            ("requests_waiting", "Requests queued.", sum(x.waiting_count for x in loads)),
+            ("requests_running", "Requests decoding.", sum(load.running_count for load in loads)),
+            ("requests_waiting", "Requests queued.", sum(load.waiting_count for load in loads)),
             ("first_token_wait_seconds", "The longest current wait.", wait_s),
             ("kv_cache_usage_ratio", "Cache in use, from 0 to 1.", cache_usage),
         ):
@@ -216,7 +216,9 @@ class _StatusCollector(Collector):
         yield self._create_family("diagnosis", "1 for an outage or a warning.", "cause", values)
 
         stage_counts = collections.Counter(
-            stage.node for x in status.pipelines for stage in (*x.stages, *x.prompt_stages)
+            stage.node
+            for pipeline in status.pipelines
+            for stage in (*pipeline.stages, *pipeline.prompt_stages)
         )
         pipelines = {str(pipeline.pipeline_id): pipeline for pipeline in status.pipelines}
         for name, description, field in (

@@ -29,7 +29,10 @@ class HttpPort:
     @contextlib.asynccontextmanager
     async def listen(self) -> AsyncIterator[None]:
         with open_listeners(self.address) as listeners:
-            tasks = (self.connections.accept_forever(x, self._create_protocol) for x in listeners)
+            tasks = (
+                self.connections.accept_forever(listener, self._create_protocol)
+                for listener in listeners
+            )
             async with run_in_background(*tasks):
                 yield
 

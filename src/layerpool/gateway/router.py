@@ -124,7 +124,9 @@ class Router:
     def has_unreachable_leader(self) -> bool:
         oldest_s = get_time_s() - UNREACHABLE_LEADER_TIMEOUT_S
         leaders = map(self.leaders.get, self._layout.pipelines)
-        return any((r.reported_s if r else self._layout_s) < oldest_s for r in leaders)
+        return any(
+            (leader.reported_s if leader else self._layout_s) < oldest_s for leader in leaders
+        )
 
     @property
     def reaches_leader(self) -> bool:
@@ -257,7 +259,9 @@ class Router:
         """Resubmit each request whose leader has changed, or whose pipeline cannot continue."""
         if layout.version != self._layout.version:
             self._layout_s = get_time_s()
-            self.leaders = {key: r for key, r in self.leaders.items() if key in layout.pipelines}
+            self.leaders = {
+                key: leader for key, leader in self.leaders.items() if key in layout.pipelines
+            }
         self._layout, self._needs_routing = layout, False
         usable_leaders = {leader for leader in self.leaders.values() if self._can_continue(leader)}
         for request_id, stream in list(self._streams.items()):
@@ -268,12 +272,17 @@ class Router:
     def _relocate_waiting_request(self) -> None:
         """Move the newest request without a token off a pipeline that is far behind the others."""
         leaders = self._get_available_leaders()
-        serving_leaders = [r for r in leaders if r.load.state == "serving" and r.link]
+        serving_leaders = [
+            leader for leader in leaders if leader.load.state == "serving" and leader.link
+        ]
         if len(leaders) < 2 or not serving_leaders:
             return
-        min_count = min(r.load.waiting_count + r.selected_count for r in serving_leaders)
+        min_count = min(
+            leader.load.waiting_count + leader.selected_count for leader in serving_leaders
+        )
         has_avoided_capacity = any(
-            r.load.has_unreliable_owner and not r.load.is_cache_full for r in serving_leaders
+            leader.load.has_unreliable_owner and not leader.load.is_cache_full
+            for leader in serving_leaders
         )
         congested_leaders = {
             leader
@@ -314,7 +323,10 @@ class Router:
 
     def _select_leader(self, leaders: list[LeaderSession], token_count: int) -> LeaderSession:
         """Return the least loaded pipeline; prefer those that hold `token_count` and are ready."""
-        leader = min(leaders, key=lambda r: (not r.can_hold_tokens(token_count), self._get_rank(r)))
+        leader = min(
+            leaders,
+            key=lambda leader: (not leader.can_hold_tokens(token_count), self._get_rank(leader)),
+        )
         leader.selected_count += 1
         return leader
 

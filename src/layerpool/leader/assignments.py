@@ -36,9 +36,13 @@ class AssignmentSender:
         views = term.views.nodes
         switches = {name: view.switch for name, view in views.items() if view.switch}
         if switch := switches.get(member.name):  # other peers would measure the uplink
-            near_names = (k for k in sorted(switches) if switches[k] == switch and k != member.name)
+            near_names = (
+                name
+                for name in sorted(switches)
+                if switches[name] == switch and name != member.name
+            )
             peers.update(islice(near_names, NEAR_PEER_COUNT))
-        addresses = {name: m.address for name, m in connected.items() if name in peers}
+        addresses = {name: other.address for name, other in connected.items() if name in peers}
         degraded_nodes = frozenset(
             filter(term.placement.planner.is_degraded, (*addresses, member.name))
         )

@@ -97,7 +97,9 @@ class CapacityTracker:
         if limit is None:
             first_id, self._leaving_names = math.inf, set()
         else:
-            self._leaving_names = {v.name for v in self._views.nodes.values() if v.is_leaving}
+            self._leaving_names = {
+                view.name for view in self._views.nodes.values() if view.is_leaving
+            }
             if self._leaving_names - previous_names:
                 first_id = scheduler.next_sequence_id
         scheduler.set_capacity(

@@ -81,7 +81,11 @@ class CopyQueue:
         def list_sources(move: Move) -> tuple[list[str], list[str]]:
             """Return the standbys, the present source first, and the owners."""
             holders = [name for name, layers in warm_layers.items() if move.layer in layers]
-            writers = [o[move.layer] for o in owners if o.get(move.layer) in holders]
+            writers = [
+                route_owners[move.layer]
+                for route_owners in owners
+                if route_owners.get(move.layer) in holders
+            ]
             present = previous_sources.get(move.destination, {}).get(move.layer)
             standbys = self._sort_standbys(move, holders, writers)
             return sorted(standbys, key=lambda name: name != present), writers
@@ -145,7 +149,9 @@ class CopyQueue:
         ]
         protected_layers = {layer for member, layer in standbys if layer in files[member.name]}
         standbys = [(member, layer) for member, layer in standbys if layer not in protected_layers]
-        standbys.sort(key=lambda s: -views.nodes[s[0].name].received_weight_bytes.get(s[1], 0))
+        standbys.sort(
+            key=lambda source: -views.nodes[source[0].name].received_weight_bytes.get(source[1], 0)
+        )
         self.urgent_downloads, senders = {}, set(self._urgent_senders)
         for member, layer in standbys:
             sources = [name for name, layers in files.items() if layer in layers]
@@ -188,7 +194,7 @@ class CopyQueue:
         """
         nodes = self._views.all_nodes
         copy_counts = Counter(
-            chain(*(v for k, v in warm_layers.items() if not nodes[k].is_leaving))
+            chain(*(layers for name, layers in warm_layers.items() if not nodes[name].is_leaving))
         )
         step_count = PROGRESS_STEP_COUNT * any(node.is_leaving for node in nodes.values())
         counts: Counter[Member] = Counter()
@@ -229,7 +235,11 @@ class CopyQueue:
 
 
 def _is_urgent(move: Move) -> bool:
-    return any(h.is_urgent for h in move.destination.holdings or () if h.layer == move.layer)
+    return any(
+        holding.is_urgent
+        for holding in move.destination.holdings or ()
+        if holding.layer == move.layer
+    )
 
 
 def _is_required(move: Move) -> bool:

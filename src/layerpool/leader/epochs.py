@@ -81,7 +81,7 @@ class EpochManager:
         With `min_prompt_microbatch_id`, it revokes their prompt routes. Its epoch is above every
         worker's too, in case the store was restored from a backup.
         """
-        stamps = [m.report.stamp for m in members if m.report.stamp]
+        stamps = [member.report.stamp for member in members if member.report.stamp]
         known_epochs = [stamp.epoch for stamp in stamps if stamp.pipeline_id == self._pipeline_id]
         self.max_epoch = epoch = max([self.max_epoch, *known_epochs]) + 1
         is_revocation = first_microbatch_id is None
@@ -108,7 +108,9 @@ class EpochManager:
         assert plan is not None
         if self.last_plan and self.last_plan.stages:
             moves = find_layer_moves(self.last_plan, plan)
-            moved_count = len({key for m in moves for key in range(m.start_layer, m.end_layer)})
+            moved_count = len(
+                {key for move in moves for key in range(move.start_layer, move.end_layer)}
+            )
             self.cutovers.append(
                 Cutover(
                     plan.pipeline_id,

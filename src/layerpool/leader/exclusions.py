@@ -115,7 +115,9 @@ class ExclusionPolicy:
         A revocation replaces a lost frame; only a repetition counts against a node.
         """
         times_s = self._stall_times_s
-        repeated = [n for n in suspects if now_s - times_s.get(n, -math.inf) < STALL_RETENTION_S]
+        repeated = [
+            name for name in suspects if now_s - times_s.get(name, -math.inf) < STALL_RETENTION_S
+        ]
         times_s.update(dict.fromkeys(suspects, now_s))
         if not repeated:
             return f"a microbatch was lost at {suspects[-1]}"

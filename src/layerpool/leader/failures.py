@@ -78,7 +78,9 @@ class FailureDetector:
         """Return whether members are returning during a replay. A cutover would delay its end."""
         members = self._term.members.connected.values()
         is_replaying = self._term.scheduler.demand.replay_token_count > 0
-        return is_replaying and any(now_s - m.returned_s < RETURN_DURATION_S for m in members)
+        return is_replaying and any(
+            now_s - member.returned_s < RETURN_DURATION_S for member in members
+        )
 
     def _find_returned_cache(self, now_s: float, healthy: dict[str, Member]) -> Failure | None:
         """Return a failure that causes a fence, if a returned cache shortens the replay.
@@ -101,7 +103,9 @@ class FailureDetector:
         plans = self._term.epochs.live_plans
         for lane, detector in self._stalls.items():
             oldest_id, route = self._term.scheduler.get_oldest_awaited_id(lane), lane.route
-            stages = next(filter(None, (get_route_stages(p, route) for p in reversed(plans))), ())
+            stages = next(
+                filter(None, (get_route_stages(plan, route) for plan in reversed(plans))), ()
+            )
             if suspects := detector.find_suspects(
                 now_s, oldest_id, stages, healthy, len(plans) > 1
             ):

@@ -96,8 +96,12 @@ class Member:
 
     def record_sent_holdings(self, holdings: tuple[Holding, ...]) -> None:
         serial = self.sent_serial
-        self.sent_weights.record_layers({h.layer for h in holdings if h.has_weights}, serial)
-        self.sent_caches.record_layers({h.layer for h in holdings if h.has_cache}, serial)
+        self.sent_weights.record_layers(
+            {holding.layer for holding in holdings if holding.has_weights}, serial
+        )
+        self.sent_caches.record_layers(
+            {holding.layer for holding in holdings if holding.has_cache}, serial
+        )
 
     def has_acknowledged(self, epoch: int) -> bool:
         stamp = self.report.stamp
@@ -265,7 +269,7 @@ class MemberTable:
 
     def _check_timeout(self, now_s: float, member: Member) -> None:
         timeout_s = self._get_timeout_s(member)
-        others = [m for m in self.connected.values() if m.last_silence_s < now_s]
+        others = [other for other in self.connected.values() if other.last_silence_s < now_s]
         healthy = filter(self.is_healthy, others)
         # If no failover is possible, waiting saves nothing, and delays the refusal of requests.
         if not self._count_failures(now_s, member.name) and self.can_hold_model(healthy):
@@ -291,7 +295,9 @@ class MemberTable:
 
     def _record_interruption(self, now_s: float, member: Member, description: str) -> None:
         others = [other for other in self.connected.values() if other is not member]
-        silent_count = sum(now_s - m.last_silence_s < self._failure_timeout_s for m in others)
+        silent_count = sum(
+            now_s - other.last_silence_s < self._failure_timeout_s for other in others
+        )
         if 2 * silent_count > len(others):
             return  # the leader's own machine or link is the likely cause
         record = self.records.get(member.name)

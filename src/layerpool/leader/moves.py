@@ -112,7 +112,10 @@ class MoveTable:
         }
         for member in members:
             if member.holdings is not None and member.name in nodes:
-                layers = {c: self._get_layers(member, c, required[c]) for c in Content}
+                layers = {
+                    content: self._get_layers(member, content, required[content])
+                    for content in Content
+                }
                 self._update_member(member, layers)
         self._views.started_moves = [
             StartedMove(move.destination.name, move.layer, move.content is Content.CACHE)
@@ -127,7 +130,11 @@ class MoveTable:
         plans, route = self._epochs.live_plans[-1:], Route.DECODE if is_cache else None
         views = self._views
         return _LayerSets(
-            held={h.layer for h in holdings if (h.has_cache if is_cache else h.has_weights)},
+            held={
+                holding.layer
+                for holding in holdings
+                if (holding.has_cache if is_cache else holding.has_weights)
+            },
             complete=views.get_warm_layers(member) if is_cache else views.nodes[name].loaded_layers,
             required=required.get(name, ()),
             owned=get_owned_layers(plans, name, member.incarnation, route),
@@ -139,7 +146,10 @@ class MoveTable:
             for key, move in list(moves.items()):
                 if move.content is content and not self._advance_move(move, sets):
                     del moves[key]
-            missing = {*sets.required, *(i for i in sets.held if i not in sets.complete)}
+            missing = {
+                *sets.required,
+                *(layer for layer in sets.held if layer not in sets.complete),
+            }
             for layer in sorted(missing.difference(sets.owned)):
                 if (layer, content) not in moves:
                     present_bytes = self._count_present_bytes(member, layer, content)

@@ -94,7 +94,7 @@ class PeerTest:
         """Explain the failure of each tested link; with an empty string if both directions work."""
         links = dict.fromkeys(map(Link, self._get_valid_pairs(connected)), "")
         return links | {
-            Link(p): self._explain_failure(*p) for p in self.get_failed_pairs(connected)
+            Link(pair): self._explain_failure(*pair) for pair in self.get_failed_pairs(connected)
         }
 
     def find_subject_fault(self, connected: dict[str, Member]) -> ConnectivityFault | None:
@@ -127,7 +127,7 @@ class PeerTest:
             peer
             for peer in peers
             if peer.failed_share == 1
-            and sum(peer.name in p and self._errors[p] != "" for p in pairs) > 1
+            and sum(peer.name in pair and self._errors[pair] != "" for pair in pairs) > 1
         ]
 
     def _is_valid(self, name: str, connected: dict[str, Member]) -> bool:

@@ -201,7 +201,10 @@ class PipelineController:
 
     def describe_health(self, now_s: float) -> dict[str, MemberHealth]:
         members = self.members
-        return {name: members.describe_health(now_s, m) for name, m in members.connected.items()}
+        return {
+            name: members.describe_health(now_s, member)
+            for name, member in members.connected.items()
+        }
 
     def describe_members(self) -> dict[str, MemberStatus]:
         return self.placement.describe_members(self.members.connected.values())

@@ -104,7 +104,7 @@ class PlannerAdapter:
         return {
             Link((name, owners[layer]))
             for name, member in healthy.items()
-            for layer in {h.layer for h in member.holdings or () if h.has_cache}
+            for layer in {holding.layer for holding in member.holdings or () if holding.has_cache}
             - self._views.get_warm_layers(member)
             if owners[layer] != name and owners[layer] in healthy
         }
@@ -128,7 +128,8 @@ class PlannerAdapter:
         for member in members:
             cached, loaded = self._views.get_warm_layers(member), member.report.loaded_layers
             count += sum(
-                (h.has_cache and h.layer not in cached) or (h.has_weights and h.layer not in loaded)
-                for h in member.holdings or ()
+                (holding.has_cache and holding.layer not in cached)
+                or (holding.has_weights and holding.layer not in loaded)
+                for holding in member.holdings or ()
             )
         return count

@@ -152,4 +152,7 @@ class Reconciler:
             held = by_layer.get(pinned.layer, Holding(pinned.layer, False, has_weights=False))
             if not held.has_weights or held.has_cache < pinned.has_cache:
                 missing[pinned.layer] = Holding(pinned.layer, held.has_cache or pinned.has_cache)
-        return (*missing.values(), *(h for h in holdings if h.layer not in missing))
+        return (
+            *missing.values(),
+            *(holding for holding in holdings if holding.layer not in missing),
+        )

@@ -25,7 +25,9 @@ class SequenceLogWriter:
         self._copies: dict[Member, dict[int, int]] = {}
 
     def adopt_copy(self, member: Member, log: SequenceLog) -> None:
-        self._copies[member] = {x.cache.sequence_id: len(x.token_ids) for x in log.entries}
+        self._copies[member] = {
+            entry.cache.sequence_id: len(entry.token_ids) for entry in log.entries
+        }
 
     def create_updates(
         self, stamp: Stamp, base: Revocation, holders: list[Member], allows_new_copy: bool

@@ -96,7 +96,7 @@ class SequenceStateSender:
         freed_count = scheduler.next_sequence_id - len(live_ids)
         prompt_lengths = scheduler.update_prompt_lengths(now_s)
         pinned_ids = frozenset(
-            k for k, e in scheduler.prefixes.finished.items() if e.reader_lengths
+            key for key, extent in scheduler.prefixes.finished.items() if extent.reader_lengths
         )
         state = (freed_count, max_lengths, prompt_lengths, pinned_ids)
         self.needs_update |= now_s - self._sent_s > MAX_UPDATE_INTERVAL_S

@@ -48,8 +48,12 @@ class StallDetector:
             self._progress_s = now_s
             return []
         reports = {name: member.report.progress[self._lane] for name, member in members.items()}
-        holders = [name for name, r in reports.items() if r.oldest_microbatch_id == microbatch_id]
-        pending = [s for s in stages if not reports[s.node].has_forwarded(microbatch_id, s)]
+        holders = [
+            name for name, report in reports.items() if report.oldest_microbatch_id == microbatch_id
+        ]
+        pending = [
+            stage for stage in stages if not reports[stage.node].has_forwarded(microbatch_id, stage)
+        ]
         is_computing = any(
             members[name].report.compute_duration_s > 0
             for name in holders

@@ -25,7 +25,11 @@ class Takeover:
             return now_s - self._log_requested_s < LOG_TIMEOUT_S
         if now_s < self._deadline_s and len(healthy) < member_count:
             return True
-        holders = [m for m in healthy.values() if m.has_valid_cache and m.report.log_version[0]]
+        holders = [
+            member
+            for member in healthy.values()
+            if member.has_valid_cache and member.report.log_version[0]
+        ]
         if holders:
             newest = max(holders, key=lambda member: member.report.log_version)
             self._term.port.send_to_worker(newest.name, LogRequest())

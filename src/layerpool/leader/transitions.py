@@ -126,7 +126,7 @@ class PlanTransitions:
         term, plan = self._term, self._term.epochs.live_plans[-1]
         healthy = term.members.update_healthy_members(now_s)
         is_complete = self._fence_reports.keys() >= plan.incarnations.keys()
-        if not is_complete or any(term.epochs.find_failed_owner(healthy, r) for r in Route):
+        if not is_complete or any(term.epochs.find_failed_owner(healthy, route) for route in Route):
             return
         term.enter_phase(now_s, Phase.RUNNING)
         self._sequence_state.replace_base(Revocation(plan.epoch, plan.leader_incarnation))
@@ -134,7 +134,9 @@ class PlanTransitions:
         term.capacity.update_capacity(now_s, healthy)
         reports = self._fence_reports.values()
         decode_lengths, prompt_lengths = (
-            sorted((run for r in reports for run in r.lengths[route]), key=lambda run: run[0])
+            sorted(
+                (run for report in reports for run in report.lengths[route]), key=lambda run: run[0]
+            )
             for route in Route
         )
         term.scheduler.resume_sequences(now_s, decode_lengths, prompt_lengths)

@@ -19,12 +19,14 @@ def divide_uplinks(
     """Return the rate at which each member may copy from other switches; none without switches."""
     switches = {name: view.switch for name, view in nodes.items() if view.switch}
     port_rate = max((view.link_bytes_per_s for view in nodes.values()), default=0.0)
-    uplink_rates = {v.switch: v.uplink_bytes_per_s or port_rate for v in nodes.values()}
+    uplink_rates = {view.switch: view.uplink_bytes_per_s or port_rate for view in nodes.values()}
     share = MAX_UPLINK_SHARE - SERVING_UPLINK_SHARE * (not is_stopped)
     paths: dict[str, set[tuple[str, bool]]] = {}  # each uplink's switch, and whether it receives
     for name, member in members.items() if switches else ():
         own = switches.get(name, "")
-        sources = {switches.get(t.source, "") for t in member.report.transfers} - {own}
+        sources = {switches.get(transfer.source, "") for transfer in member.report.transfers} - {
+            own
+        }
         ends = {(source, False) for source in sources} | {(own, True) for _ in sources}
         paths[name] = {end for end in ends if end[0]}
     counts = Counter(end for path in paths.values() for end in path)

@@ -59,7 +59,9 @@ class ViewTable:
         recent_count = self._count_recent_entries(now_s)
         stopped = {member.name: member for member in self.stopped_owners if needs_recovery}
         cache = SurvivingCache(self._scheduler, healthy.values())
-        expected_counts = [n - recent_count for n in cache.count_expected_entries(needs_recovery)]
+        expected_counts = [
+            count - recent_count for count in cache.count_expected_entries(needs_recovery)
+        ]
         link_rates = self._round_link_rates(healthy | stopped)
         vacated_layers = {
             layer
@@ -71,7 +73,9 @@ class ViewTable:
             for name, member in healthy.items()
         }
         for name in dict.fromkeys(member.name for member in cache.holders.values()):
-            layers = frozenset(i for i, member in cache.holders.items() if member.name == name)
+            layers = frozenset(
+                layer for layer, member in cache.holders.items() if member.name == name
+            )
             self.nodes[name] = replace(self.nodes[name], surviving_layers=layers)
         self.stopped_nodes = {
             name: self._create_stopped_view(member, expected_counts, link_rates[name])
@@ -108,7 +112,11 @@ class ViewTable:
 
     def list_pinned_files(self, member: Member) -> list[int]:
         """Return the `missing_layers` whose files `member` keeps on its disk for the pipeline."""
-        return [i for i in sorted(self.missing_layers) if self._find_file_holder(i) == member.name]
+        return [
+            layer
+            for layer in sorted(self.missing_layers)
+            if self._find_file_holder(layer) == member.name
+        ]
 
     def _find_view(self, name: str) -> NodeView | None:
         return self.nodes.get(name) or self.stopped_nodes.get(name)
@@ -127,7 +135,7 @@ class ViewTable:
     def list_slow_port_nodes(self) -> frozenset[str]:
         max_rate = self._typical_link_rate / SLOW_PORT_RATIO
         return frozenset(
-            k for k, view in self.nodes.items() if 0 < view.link_bytes_per_s < max_rate
+            name for name, view in self.nodes.items() if 0 < view.link_bytes_per_s < max_rate
         )
 
     def _round_link_rates(self, healthy: dict[str, Member]) -> dict[str, float]:
@@ -136,7 +144,9 @@ class ViewTable:
         if measured_rates := [rate for rate in rates.values() if rate]:
             upper_rate = sorted(measured_rates)[len(measured_rates) * 3 // 4]
             # Workers pace their copies by it, so the highest measurements would fill the links.
-            ordinary_rate = median(r for r in measured_rates if r * SLOW_LINK_RATIO >= upper_rate)
+            ordinary_rate = median(
+                rate for rate in measured_rates if rate * SLOW_LINK_RATIO >= upper_rate
+            )
             ratio = self._typical_link_rate / ordinary_rate
             if not 1 / TYPICAL_LINK_RATIO < ratio < TYPICAL_LINK_RATIO:
                 self._typical_link_rate = ordinary_rate
@@ -160,7 +170,9 @@ class ViewTable:
             view,
             memory_bytes=0,
             loaded_layers=frozenset(),
-            cache_backlogs={i: count for i, count in view.cache_backlogs.items() if i in layers},
+            cache_backlogs={
+                layer: count for layer, count in view.cache_backlogs.items() if layer in layers
+            },
             is_drained=False,
         )
 
@@ -186,7 +198,9 @@ class ViewTable:
                 if (count or layer not in vacated_layers) and layer not in evicted_caches
             },
             received_weight_bytes={
-                t.layer: t.completed_bytes for t in report.transfers if t.kind == "weights"
+                transfer.layer: transfer.completed_bytes
+                for transfer in report.transfers
+                if transfer.kind == "weights"
             },
             disk_bytes_per_s=report.disk_bytes_per_s,
             is_paused=report.is_paused,

@@ -52,7 +52,9 @@ def count_limited_tokens(usage: Usage) -> int:
 
 
 def _add_usage(usage: Usage, increments: list[int]) -> Usage:
-    return Usage(*[x if x > 0 else 0 for x in map(operator.add, astuple(usage), increments)])
+    return Usage(
+        *[count if count > 0 else 0 for count in map(operator.add, astuple(usage), increments)]
+    )
 
 
 class Accounts:
@@ -106,7 +108,10 @@ class Accounts:
         changes = list(map(operator.sub, counts, astuple(state.charged_usage)))
         if not any(changes):
             return {}
-        increases, refunds = [max(x, 0) for x in changes], [min(x, 0) for x in changes]
+        increases, refunds = (
+            [max(change, 0) for change in changes],
+            [min(change, 0) for change in changes],
+        )
         key_id, writes = state.key_id, Page()
         for day_index, amounts in (self.day_index, increases), (state.charged_day_index, refunds):
             if any(amounts):

@@ -76,8 +76,8 @@ def get_chunk_key(request_id: str, chunk_index: int) -> str:
 
 
 def list_content_keys(request_id: str, state: RequestState) -> list[str]:
-    record_keys = [get_record_key(request_id, i) for i in range(state.record_part_count)]
-    return record_keys + [get_chunk_key(request_id, i) for i in range(state.chunk_count)]
+    record_keys = [get_record_key(request_id, index) for index in range(state.record_part_count)]
+    return record_keys + [get_chunk_key(request_id, index) for index in range(state.chunk_count)]
 
 
 def count_record_parts(record: bytes) -> int:

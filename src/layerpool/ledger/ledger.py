@@ -112,7 +112,11 @@ class RequestLedger:
 
         A repeated admission needs room only for the choices that are not stored.
         """
-        choices = [x for x in admit.choices if not self.find_request(x.request_id, admit.key_id)]
+        choices = [
+            choice
+            for choice in admit.choices
+            if not self.find_request(choice.request_id, admit.key_id)
+        ]
         if admit.choices and not choices:
             return None
         choice_count = len(choices) or admit.checked_choice_count
@@ -127,7 +131,9 @@ class RequestLedger:
         `check_admission` must have passed. `record_parts` are each choice's unlogged ones.
         """
         key_id = admit.key_id
-        choices = [x for x in admit.choices if not self.find_request(x.request_id, key_id)]
+        choices = [
+            choice for choice in admit.choices if not self.find_request(choice.request_id, key_id)
+        ]
         free_count = self.accounts.count_free_tokens(key_id)
         free_count -= sum(choice.prompt_usage.prompt_token_count for choice in choices)
         for choice, parts in zip(admit.choices, record_parts, strict=True):
@@ -408,7 +414,11 @@ class RequestLedger:
         min_step = 1 if granted_count == reserved_count else GRANT_STEP_TOKEN_COUNT
         if all(granted_count - count < min_step for count in state.grants.values()):
             return is_exhausted != had_refusal
-        request.update_state(grants={k: max(n, granted_count) for k, n in state.grants.items()})
+        request.update_state(
+            grants={
+                gateway_id: max(count, granted_count) for gateway_id, count in state.grants.items()
+            }
+        )
         return True
 
     # Time.
@@ -455,8 +465,14 @@ class RequestLedger:
 
     def _assign_background_requests(self) -> None:
         """Give each unfinished background request one connected gateway, which computes it."""
-        connected = {k: x for k, x in self._gateways.items() if x.is_connected}
-        usable_ids = [k for k, x in connected.items() if x.reaches_leaders] or list(connected)
+        connected = {
+            gateway_id: gateway
+            for gateway_id, gateway in self._gateways.items()
+            if gateway.is_connected
+        }
+        usable_ids = [
+            gateway_id for gateway_id, gateway in connected.items() if gateway.reaches_leaders
+        ] or list(connected)
         requests = [
             request
             for request in self.requests.values()
@@ -464,7 +480,7 @@ class RequestLedger:
             and request.state.phase in STARTED_PHASES
             and not request.state.is_id_pending
         ]
-        counts = Counter(gateway_id for x in requests for gateway_id in x.state.grants)
+        counts = Counter(gateway_id for request in requests for gateway_id in request.state.grants)
         for request in requests if usable_ids else ():
             gateway_id = next(iter(request.state.grants), None)
             if gateway_id is None or gateway_id not in usable_ids:

@@ -47,12 +47,20 @@ class RequestLoader:
     async def load_requests(self, request_ids: Iterable[str]) -> None:
         """Give the ledger each of these requests that exists, or raise `StoreUnavailableError`."""
         existing_ids = list(request_ids)
-        while unknown_ids := [x for x in existing_ids if x not in self._ledger.requests]:
-            waiters = {x: asyncio.get_running_loop().create_future() for x in unknown_ids}
+        while unknown_ids := [
+            request_id for request_id in existing_ids if request_id not in self._ledger.requests
+        ]:
+            waiters = {
+                request_id: asyncio.get_running_loop().create_future() for request_id in unknown_ids
+            }
             for request_id, waiter in waiters.items():
                 self._start_load(request_id).waiters.append(waiter)
             await asyncio.gather(*waiters.values())
-            existing_ids = [x for x in existing_ids if x not in waiters or waiters[x].result()]
+            existing_ids = [
+                request_id
+                for request_id in existing_ids
+                if request_id not in waiters or waiters[request_id].result()
+            ]
 
     async def expire_forever(self, committer: Committer) -> None:
         clock, log = self._ledger.clock, self._ledger.writer.log

@@ -37,7 +37,9 @@ async def read_record(store: Store, request_id: str, state: RequestState) -> byt
 
 async def read_chunks(store: Store, request_id: str, indexes: range) -> list[Chunk] | None:
     """Return None if the request was deleted."""
-    values = await _read_values(store, [layout.get_chunk_key(request_id, i) for i in indexes])
+    values = await _read_values(
+        store, [layout.get_chunk_key(request_id, index) for index in indexes]
+    )
     return None if values is None else list(map(layout.decode_chunk, values))
 
 
@@ -47,7 +49,9 @@ async def read_usage(store: Store, day_index: int | None = None) -> dict[str, Us
     if day_index is not None:
         prefix = layout.get_daily_usage_prefix(day_index)
     entries = await store.get_prefix(prefix)
-    return {key.removeprefix(prefix): layout.decode_usage(x.value) for key, x in entries.items()}
+    return {
+        key.removeprefix(prefix): layout.decode_usage(entry.value) for key, entry in entries.items()
+    }
 
 
 async def list_expired_usage_keys(store: Store, today_index: int) -> list[str]:

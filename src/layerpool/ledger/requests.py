@@ -124,7 +124,11 @@ class Request:
         granted_count = grants.pop(gateway_id, 0)
         lost_grants.pop(gateway_id, None)
         if is_lost:
-            lost_grants = {k: n for k, n in lost_grants.items() if n > state.token_count}
+            lost_grants = {
+                other_id: count
+                for other_id, count in lost_grants.items()
+                if count > state.token_count
+            }
             lost_grants[gateway_id] = granted_count
         self.update_state(grants=grants, lost_grants=lost_grants)
         if state.phase is RequestPhase.DELETED:

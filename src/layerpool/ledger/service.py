@@ -190,7 +190,9 @@ class LedgerService:
     ) -> list[Request] | None:
         """Return None if the key lacks tokens for the prompts, and `reserved_count` for each."""
         counts = [min(reserved_count, choice.max_tokens) for choice in choices]
-        token_count = sum(counts) + sum(x.prompt_usage.prompt_token_count for x in choices)
+        token_count = sum(counts) + sum(
+            choice.prompt_usage.prompt_token_count for choice in choices
+        )
         await self._committer.check_store()
         if self.ledger.accounts.count_free_tokens(key_id) < token_count:
             return None
@@ -494,6 +496,8 @@ class LedgerService:
             session.flushes[flush_id] = asyncio.get_running_loop().create_future()
             self._send_messages(session, FlushRequest(flush_id, includes_tokens))
         if sessions:
-            await asyncio.wait([x.flushes[flush_id] for x in sessions], timeout=FLUSH_TIMEOUT_S)
+            await asyncio.wait(
+                [session.flushes[flush_id] for session in sessions], timeout=FLUSH_TIMEOUT_S
+            )
         for session in sessions:
             session.has_missed_flush = not session.flushes.pop(flush_id).done()

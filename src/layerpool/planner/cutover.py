@@ -81,8 +81,10 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
     claims = [
         claim_plan(snapshot, model.encode_routes(cutover), is_urgent=True, is_required=True),
         Claim(
-            snapshot.create_mask([h.layer for h in held] for held in pins),
-            snapshot.create_mask([h.layer for h in held if h.has_cache] for held in pins),
+            snapshot.create_mask([holding.layer for holding in held] for held in pins),
+            snapshot.create_mask(
+                [holding.layer for holding in held if holding.has_cache] for held in pins
+            ),
             is_urgent=True,
             is_required=True,
         ),

@@ -27,7 +27,7 @@ class Routes(NamedTuple):
 
     def describe(self) -> str:
         return "; prompts on ".join(
-            " ".join(f"{s.node}:{s.start_layer}-{s.end_layer - 1}" for s in stages)
+            " ".join(f"{stage.node}:{stage.start_layer}-{stage.end_layer - 1}" for stage in stages)
             for stages in self
             if stages
         )
@@ -114,14 +114,18 @@ class PipelineView:
     @property
     def has_weight_source(self) -> bool:
         """Whether every layer can be loaded again after its release."""
-        return not self.missing_layers.difference(*(n.disk_layers for n in self.nodes.values()))
+        return not self.missing_layers.difference(
+            *(node.disk_layers for node in self.nodes.values())
+        )
 
     @property
     def drained_layers(self) -> dict[str, frozenset[int]]:
         """For each drained node, the only layers that it may own: those that it decodes now."""
         layers = Routes(self.stages).get_layers()
         return {
-            n.name: layers.get(n.name, frozenset()) for n in self.nodes.values() if n.is_drained
+            node.name: layers.get(node.name, frozenset())
+            for node in self.nodes.values()
+            if node.is_drained
         }
 
     @property

@@ -29,7 +29,7 @@ def count_cache_capacity(
     manifest: ModelManifest, memory_bytes: int, holdings: Collection[Holding]
 ) -> int:
     """Return the entries per layer that fit beside the weights; -1 if the weights do not."""
-    free_bytes = memory_bytes - sum(get_holding_bytes(manifest, h, 0) for h in holdings)
+    free_bytes = memory_bytes - sum(get_holding_bytes(manifest, holding, 0) for holding in holdings)
     entry_count = free_bytes // max(manifest.cache_bytes_per_token, 1)
     cached_count = sum(holding.has_cache for holding in holdings)
     prompt_count = (len(holdings) - cached_count) * manifest.max_prompt_cache_tokens
@@ -135,7 +135,7 @@ def limit_token_count(
     if not can_serve(manifest, view, nodes, token_count):
         counts = range(token_count)
         token_count = bisect_left(
-            counts, True, key=lambda n: not can_serve(manifest, view, nodes, n)
+            counts, True, key=lambda count: not can_serve(manifest, view, nodes, count)
         )
         token_count -= 1
     return max(token_count, manifest.min_context_tokens)

@@ -111,7 +111,9 @@ class PipelinePlanner:
         estimates = self._estimator.nodes
         layer_s = {node: estimate.sustained_layer_s for node, estimate in estimates.items()}
         model = self._create_model(layer_s, lost_end_layer=0)
-        ratios = [(estimates[n].healthy_layer_s or math.inf) / layer_s[n] for n in model.nodes]
+        ratios = [
+            (estimates[name].healthy_layer_s or math.inf) / layer_s[name] for name in model.nodes
+        ]
         return model.get_timings(routes, np.minimum(ratios, 1.0))
 
     def predict_duration_s(self, node: str, sample: StageSample) -> float:

@@ -157,7 +157,9 @@ class Replanner:
 
     def _draw_plans(self, plans: list[IntArray]) -> list[IntArray]:
         """Return half of `plans`, since the best start does not always lead to the best plan."""
-        return [plans[i] for i in self._generator.permutation(len(plans))[: len(plans) // 2 + 1]]
+        return [
+            plans[index] for index in self._generator.permutation(len(plans))[: len(plans) // 2 + 1]
+        ]
 
     def _update_target(self, found: Routes) -> None:
         """Select the target among `found`, the incumbent and the running routes.

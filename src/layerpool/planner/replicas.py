@@ -61,7 +61,9 @@ def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArr
     """Return a mask by `[node, layer]` for the second copies, and one for each further rank."""
     indexes = {name: index for index, name in enumerate(snapshot.model.nodes)}
     layers = range(snapshot.plan.shape[1])
-    nodes = [[indexes.get(names.get(i, ""), -1) for i in layers] for names in standbys or [{}]]
+    nodes = [
+        [indexes.get(names.get(layer, ""), -1) for layer in layers] for names in standbys or [{}]
+    ]
     return list(snapshot.get_owner_masks(np.array(nodes)) & find_standby_nodes(snapshot)[:, None])
 
 

@@ -36,7 +36,9 @@ def is_shift(snapshot: Snapshot, plan: IntArray) -> bool:
     """Return whether a node lacks memory for its new layers beside its live decode layers."""
     is_decode, is_prompt = snapshot.get_owner_masks(plan)
     pins = (snapshot.view.pinned_holdings.get(node.name, ()) for node in snapshot.nodes)
-    is_running = snapshot.create_mask([h.layer for h in held if h.has_cache] for held in pins)
+    is_running = snapshot.create_mask(
+        [holding.layer for holding in held if holding.has_cache] for held in pins
+    )
     is_running |= snapshot.get_owner_masks(snapshot.plan)[0]
     sizes = snapshot.get_replica_bytes(is_running | is_decode | is_prompt, is_running | is_decode)
     is_receiver = ((is_decode | is_prompt) & ~is_running).any(axis=1)

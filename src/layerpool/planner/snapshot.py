@@ -146,7 +146,10 @@ class Snapshot:
             count_cache_capacity(
                 self.model.manifest,
                 node.memory_bytes,
-                [Holding(int(i), decodes[i]) for i in np.flatnonzero(decodes | prompts)],
+                [
+                    Holding(int(index), decodes[index])
+                    for index in np.flatnonzero(decodes | prompts)
+                ],
             )
             for node, decodes, prompts in zip(self.nodes, is_decode, is_prompt, strict=True)
             if decodes.any()
@@ -264,7 +267,7 @@ class Snapshot:
     def domains(self) -> IntArray:
         """Each node's failure domain; its own if it has no label, or if all have the same."""
         has_domains = len({node.failure_domain for node in self.nodes}) > 1
-        labels = [(has_domains and n.failure_domain) or f" {n.name}" for n in self.nodes]
+        labels = [(has_domains and node.failure_domain) or f" {node.name}" for node in self.nodes]
         return np.array([labels.index(label) for label in labels])
 
     @cached_property
@@ -303,7 +306,9 @@ class Snapshot:
     def is_link_cut(self) -> BoolArray:
         """By `[node, node]`."""
         names = self.model.nodes
-        return np.array([[Link((a, b)) in self.cut_links for b in names] for a in names])
+        return np.array(
+            [[Link((first, second)) in self.cut_links for second in names] for first in names]
+        )
 
     @cached_property
     def is_copy_cut(self) -> BoolArray:
@@ -356,7 +361,9 @@ class Snapshot:
     def is_started(self) -> BoolArray:
         """Whether a transfer for a future owner has begun, and has had no cutover yet."""
         moves = self.view.started_moves
-        return self.create_mask([m.layer for m in moves if m.node == n.name] for n in self.nodes)
+        return self.create_mask(
+            [move.layer for move in moves if move.node == node.name] for node in self.nodes
+        )
 
     @cached_property
     def missing_weight_bytes(self) -> FloatArray:
@@ -374,7 +381,7 @@ class Snapshot:
     @cached_property
     def read_s(self) -> FloatArray:
         """The time of a read from the node's disk, whether or not the file is there."""
-        rates = np.array([n.disk_bytes_per_s or DEFAULT_DISK_BYTES_PER_S for n in self.nodes])
+        rates = np.array([node.disk_bytes_per_s or DEFAULT_DISK_BYTES_PER_S for node in self.nodes])
         rates = np.where(self.model.is_degraded, np.minimum(rates, self.model.link_rates), rates)
         times_s: FloatArray = self.weight_bytes / rates[:, None]
         return times_s

@@ -55,7 +55,7 @@ def _select_excess_layers(scorer: PlanScorer, plan: IntArray) -> BoolArray:
     ready_s = np.where(is_decode | ~snapshot.is_usable[:, None], np.inf, scorer.ready_s[0]).min(0)
     for node in np.flatnonzero(excess_bytes > 0):
         for layer in sorted(
-            np.flatnonzero(sizes[node]), key=lambda i: (is_decode[node, i], ready_s[i])
+            np.flatnonzero(sizes[node]), key=lambda layer: (is_decode[node, layer], ready_s[layer])
         ):
             if excess_bytes[node] > 0:
                 excess_bytes[node] -= sizes[node, layer]
@@ -155,7 +155,10 @@ def _balance_nodes(snapshot: Snapshot, is_used: BoolArray) -> Iterator[IntArray]
         capacities //= weight_bytes + snapshot.prompt_cache_bytes
         loads = decode_counts * decode_s / max(prompt_s, 1e-9)
         prompt_counts = np.sum(
-            [_divide_layers(snapshot, capacities * m, loads, m @ decode_counts) for m in members],
+            [
+                _divide_layers(snapshot, capacities * mask, loads, mask @ decode_counts)
+                for mask in members
+            ],
             axis=0,
         )
         if prompt_counts.sum() == layer_count:
@@ -224,7 +227,9 @@ def _divide_layers(
 
 def _avoid_cut_links(snapshot: Snapshot) -> list[IntArray]:
     manifest, cut_links = snapshot.model.manifest, snapshot.cut_links
-    memory_bytes = {n.name: n.memory_bytes for n in compress(snapshot.nodes, snapshot.is_usable)}
+    memory_bytes = {
+        node.name: node.memory_bytes for node in compress(snapshot.nodes, snapshot.is_usable)
+    }
     layers = snapshot.view.drained_layers
     return [
         np.array([[snapshot.model.nodes.index(name) for name in owners]] * 2)
@@ -243,7 +248,9 @@ def _fill_memory(snapshot: Snapshot) -> IntArray:
     is_retained = (snapshot.is_usable & snapshot.is_leaving)[running_owners] & (running_owners >= 0)
     min_count = max(snapshot.min_capacity, min(snapshot.token_count, manifest.max_context_tokens))
     token_count = max(snapshot.token_count, min_count)
-    usable_bytes = {n.name: n.memory_bytes for n in compress(snapshot.nodes, snapshot.is_usable)}
+    usable_bytes = {
+        node.name: node.memory_bytes for node in compress(snapshot.nodes, snapshot.is_usable)
+    }
     layers = find_retained_owners(manifest, usable_bytes, snapshot.view.drained_layers, token_count)
     is_drained = np.array([node.is_drained for node in snapshot.nodes])
     for is_receiver, is_kept, count in (

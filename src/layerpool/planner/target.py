@@ -106,8 +106,14 @@ class Target:
         is_blocked = self.is_move_overdue() and not (has_cutover or view.pinned_holdings)
         if is_blocked:
             held = [holdings[name] for name in snapshot.model.nodes]
-            has_weights = snapshot.create_mask([h.layer for h in x if h.has_weights] for x in held)
-            has_cache = snapshot.create_mask([h.layer for h in x if h.has_cache] for x in held)
+            has_weights = snapshot.create_mask(
+                [holding.layer for holding in node_holdings if holding.has_weights]
+                for node_holdings in held
+            )
+            has_cache = snapshot.create_mask(
+                [holding.layer for holding in node_holdings if holding.has_cache]
+                for node_holdings in held
+            )
             is_decode, is_prompt = snapshot.get_owner_masks(self.plan) & has_weights
             is_pending = is_decode & has_cache & ~(snapshot.is_loaded & snapshot.is_cached)
             is_pending &= ~snapshot.is_copy_cut

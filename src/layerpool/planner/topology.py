@@ -38,7 +38,9 @@ class Topology:
         plan_count, switch_count = ends.shape[1], len(self.uplink_rates)
         weights = np.multiply(ends[0] != ends[1], sizes).ravel()
         cells = ends.reshape(2, plan_count, -1) * plan_count + np.arange(plan_count)[:, None]
-        sums = np.array([np.bincount(c.ravel(), weights, switch_count * plan_count) for c in cells])
+        sums = np.array(
+            [np.bincount(indexes.ravel(), weights, switch_count * plan_count) for indexes in cells]
+        )
         return sums.reshape(2, switch_count, plan_count) / self.uplink_rates[:, None]
 
 

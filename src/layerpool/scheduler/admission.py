@@ -53,7 +53,9 @@ class AdmissionControl:
         `used_count` is the cache of the admitted sequences and of the prefixes that they pin.
         """
         admitted = self._admitted.values()
-        self.reserved_token_count = used_count + sum(s.growth_token_count for s in admitted)
+        self.reserved_token_count = used_count + sum(
+            sequence.growth_token_count for sequence in admitted
+        )
         self._overtakable_head = None
         if head := self._waiting.peek_sequence():
             self._prefixes.match_prefix(head)
@@ -62,7 +64,9 @@ class AdmissionControl:
         if head.first_overtaker_id is None:
             head.first_overtaker_id = next_sequence_id
         earlier_count = sum(
-            s.reserved_token_count for s in admitted if s.sequence_id < head.first_overtaker_id
+            sequence.reserved_token_count
+            for sequence in admitted
+            if sequence.sequence_id < head.first_overtaker_id
         )
         is_excluded = earlier_count > 0 and earlier_count + head.reserved_token_count > capacity
         if is_excluded or head.cache_token_count > capacity:
@@ -85,7 +89,11 @@ class AdmissionControl:
         head_count = 0 if head is self._overtakable_head else head.reserved_token_count
         if not head_count and head.reserved_token_count < LARGE_HEAD_RATIO * capacity:
             max_count = OVERTAKER_SIZE_RATIO * head.reserved_token_count
-            sequences = [s for s in sequences if s is head or s.reserved_token_count <= max_count]
+            sequences = [
+                sequence
+                for sequence in sequences
+                if sequence is head or sequence.reserved_token_count <= max_count
+            ]
         return [
             sequence
             for sequence in sequences
@@ -225,7 +233,11 @@ class AdmissionControl:
             if sequence.cache_token_count > capacity
         }
         deadline_s = now_s - OVERSIZED_TIMEOUT_S
-        return [s for s, since_s in self._oversized_since_s.items() if since_s <= deadline_s]
+        return [
+            sequence
+            for sequence, since_s in self._oversized_since_s.items()
+            if since_s <= deadline_s
+        ]
 
     def _has_memory_for(self, token_count: int, candidate: Sequence | None, capacity: int) -> bool:
         """Return whether `token_count` more tokens and one more sequence fit.
@@ -246,7 +258,7 @@ class AdmissionControl:
         The queue's head has lacked memory for `blocked_s`.
         """
         sequences = [*self._admitted.values(), *self._waiting.get_sequences()]
-        interactive = (s for s in self._admitted.values() if not s.is_batch)
+        interactive = (sequence for sequence in self._admitted.values() if not sequence.is_batch)
         min_count = 1 if blocked_s >= FEW_STREAMS_TIMEOUT_S else MIN_DOMINANT_SEQUENCE_COUNT
         return KeyShares(sequences, self._prefixes.count_pinned_by_key(interactive), min_count)
 

@@ -32,5 +32,7 @@ class Capacity:
         for timing in timings:
             for stage, factor in timing.stage_factors:
                 shares[stage.node] += factor / timing.bottleneck_factor
-        rate = sum(1 / max(t.cost.token_s * t.bottleneck_factor, 1e-9) for t in timings)
+        rate = sum(
+            1 / max(timing.cost.token_s * timing.bottleneck_factor, 1e-9) for timing in timings
+        )
         return rate / max([1.0, *shares.values()])

@@ -48,20 +48,31 @@ class GrowthPredictor:
         """
         count_growth = self._count_max_growth if uses_max_tokens else self._predict_growth
         sequences = self._admitted.values()
-        protected = [s for s in sequences if s.sequence_id < first_limited_sequence_id]
+        protected = [
+            sequence for sequence in sequences if sequence.sequence_id < first_limited_sequence_id
+        ]
         limited_count = sum(
-            s.growth_token_count for s in sequences if s.sequence_id >= first_limited_sequence_id
+            sequence.growth_token_count
+            for sequence in sequences
+            if sequence.sequence_id >= first_limited_sequence_id
         )
         total_count = limited_count + sum(map(count_growth, protected))
         min_count = min(total_count, OVERCOMMITTED_GROWTH_TOKENS)
         if total_count == min_count:
             return total_count
         peak_count = self._count_peak_growth(protected, count_growth)
-        used_count = self._prefixes.pinned_token_count + sum(s.cache_token_count for s in protected)
+        used_count = self._prefixes.pinned_token_count + sum(
+            sequence.cache_token_count for sequence in protected
+        )
         free_count = max_capacity - used_count
         if peak_count > free_count:
             certain_count = self._count_peak_growth(
-                protected, lambda s: count_growth(s) if s.request and s.request.ignore_eos else 0
+                protected,
+                lambda sequence: (
+                    count_growth(sequence)
+                    if sequence.request and sequence.request.ignore_eos
+                    else 0
+                ),
             )
             if uses_max_tokens or certain_count > free_count:
                 return min_count
@@ -76,8 +87,10 @@ class GrowthPredictor:
     def count_imminent_growth(self, token_gap_s: float, duration_s: float = LOOKAHEAD_S) -> int:
         """Return the peak of the expected growth within `duration_s`."""
         max_count = int(duration_s / token_gap_s) if token_gap_s else 0
-        sequences = [s for s in self._admitted.values() if s.request]
-        return self._count_peak_growth(sequences, lambda s: min(self._predict_growth(s), max_count))
+        sequences = [sequence for sequence in self._admitted.values() if sequence.request]
+        return self._count_peak_growth(
+            sequences, lambda sequence: min(self._predict_growth(sequence), max_count)
+        )
 
     def _predict_growth(self, sequence: Sequence) -> int:
         """Assume that `sequence` uses the same share of `max_tokens` as similar ones did.

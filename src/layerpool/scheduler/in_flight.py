@@ -59,12 +59,14 @@ class InFlightTable:
         self.awaited_decode_count = 0
 
     def discard_prompt_microbatches(self) -> None:
-        self.batches = {k: b for k, b in self.batches.items() if b.route is Route.DECODE}
+        self.batches = {
+            key: batch for key, batch in self.batches.items() if batch.route is Route.DECODE
+        }
         self.next_microbatch_id += 2  # so that each revocation raises the lowest valid id
 
     def get_awaited_prompt_s(self, is_short: bool) -> float:
         """Return the `bottleneck_s` of the chunks without a result, or of the short ones."""
-        batches = (b for b in self.batches.values() if b.is_short >= is_short)
+        batches = (batch for batch in self.batches.values() if batch.is_short >= is_short)
         return sum(batch.bottleneck_s for batch in batches if batch.sampled_token_ids is None)
 
     def get_overtaking_s(self) -> float:
@@ -74,12 +76,15 @@ class InFlightTable:
         return self._short_s - self.batches[microbatch_id].earlier_short_s
 
     def has_replay_chunks(self) -> bool:
-        batches = (b for b in self.batches.values() if b.route is Route.PROMPT)
+        batches = (batch for batch in self.batches.values() if batch.route is Route.PROMPT)
         return any(batch.sequences[0].is_replay for batch in batches)
 
     def get_oldest_awaited_id(self, lane: Lane) -> int | None:
-        batches = (b for b in self.batches.values() if b.route + b.is_short == lane)
-        return min((b.microbatch_id for b in batches if b.sampled_token_ids is None), default=None)
+        batches = (batch for batch in self.batches.values() if batch.route + batch.is_short == lane)
+        return min(
+            (batch.microbatch_id for batch in batches if batch.sampled_token_ids is None),
+            default=None,
+        )
 
     def get_orphaned_ids(self, admitted_ids: Collection[int]) -> set[int]:
         """Return the extents that rows access for sequences that are not in `admitted_ids`."""

@@ -123,7 +123,9 @@ class MicrobatchIssuer:
                 self._policy.record_round_trip(duration_s, batch.budget)
 
     def update_prompt_lengths(self, now_s: float) -> dict[int, int]:
-        batches = (b for b in self._in_flight.batches.values() if b.route is Route.PROMPT)
+        batches = (
+            batch for batch in self._in_flight.batches.values() if batch.route is Route.PROMPT
+        )
         row_extents = (row.extent_lengths for batch in batches for row in batch.rows)
         admitted = self._table.admitted.values()
         return self._builder.prompt_cache.update_lengths(now_s, admitted, row_extents)

@@ -103,7 +103,7 @@ class CacheManager:
 
     def _preempt_excess(self, now_s: float) -> None:
         table = self._table
-        self._used_count = sum(s.cache_token_count for s in table.admitted.values())
+        self._used_count = sum(sequence.cache_token_count for sequence in table.admitted.values())
         self._used_count += table.prefixes.pinned_token_count
         victims = self._admission.iterate_victims()
         while self._used_count > self.capacity.preemption_token_count:

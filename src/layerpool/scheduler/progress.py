@@ -33,12 +33,18 @@ class ProgressTracker:
         `pending` are the sequences that need prefill, and have or can get memory.
         """
         if self._awaited_lengths is None:
-            running = (s for s in admitted.values() if s.is_decoding and not s.is_detached)
+            running = (
+                sequence
+                for sequence in admitted.values()
+                if sequence.is_decoding and not sequence.is_detached
+            )
             heads = (
                 next(running, None),
-                min(pending, key=lambda s: s.prefill_priority, default=None),
+                min(pending, key=lambda sequence: sequence.prefill_priority, default=None),
             )
-            self._awaited_lengths = {s: len(s.output_token_ids) for s in heads if s}
+            self._awaited_lengths = {
+                sequence: len(sequence.output_token_ids) for sequence in heads if sequence
+            }
         self._awaited_lengths = {
             sequence: length
             for sequence, length in self._awaited_lengths.items()

@@ -112,9 +112,11 @@ class PromptRoutePolicy:
         long_count, short_count = self._token_counts
         short_ratio = min(math.sqrt(LONG_TRANSIT_WEIGHT * short_count / max(long_count, 1e-9)), 1.0)
         counts = (chunk[0], max(chunk[0] * short_ratio, count_min_chunk_tokens(timing.cost)))
-        self.chunk_durations_s = [timing.cost.predict_duration_s(n, n * position) for n in counts]
+        self.chunk_durations_s = [
+            timing.cost.predict_duration_s(count, count * position) for count in counts
+        ]
         stage_s = predict_bottleneck_s(timing, *chunk)
-        self._transits_s = [timing.predict_cycle_s(1, n, n * position) for n in counts]
+        self._transits_s = [timing.predict_cycle_s(1, count, count * position) for count in counts]
         self._token_s = stage_s / budget.chunk_token_count
         self._window_s = WINDOW_LATENCY_RATIO * self._transits_s[False]
         self._window_s += max(2 * stage_s, PACING_LEAD_S)

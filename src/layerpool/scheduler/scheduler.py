@@ -147,7 +147,7 @@ class Scheduler:
 
     def take_changed_sequences(self) -> list[Sequence]:
         """Return the admitted sequences whose tokens or cache have changed since the last call."""
-        sequences = [s for s in self._table.changed_sequences if s.is_admitted]
+        sequences = [sequence for sequence in self._table.changed_sequences if sequence.is_admitted]
         self._table.changed_sequences.clear()
         return sequences
 
@@ -185,7 +185,11 @@ class Scheduler:
     def get_max_lengths(self) -> dict[int, int]:
         """Return the lengths to which the workers may truncate the finished extents."""
         busy_ids = self._in_flight.get_orphaned_ids(self.admitted)
-        return {k: e.length for k, e in self.prefixes.finished.items() if k not in busy_ids}
+        return {
+            key: extent.length
+            for key, extent in self.prefixes.finished.items()
+            if key not in busy_ids
+        }
 
     def update_prompt_lengths(self, now_s: float) -> dict[int, int]:
         """Return `LiveSequences.prompt_lengths`. Call this on every tick."""
@@ -317,7 +321,9 @@ class Scheduler:
 
         Returns the new tokens and the sequences that they finished.
         """
-        for batch in [b for b in self.in_flight.values() if b.sampled_token_ids is not None]:
+        for batch in [
+            batch for batch in self.in_flight.values() if batch.sampled_token_ids is not None
+        ]:
             if all(
                 row.start_position - row.accepted_count == sequence.committed_length
                 for row, sequence in zip(batch.rows, batch.sequences, strict=True)

@@ -46,22 +46,28 @@ class PrefillSelector:
         """
         included = set(batch.sequences)
         sequences = [
-            s
-            for s in (*self._queues.prefilling, *self._get_admissible_sequences())
-            if is_batch in (None, s.is_batch) and s not in included
+            sequence
+            for sequence in (*self._queues.prefilling, *self._get_admissible_sequences())
+            if is_batch in (None, sequence.is_batch) and sequence not in included
         ]
         if batch.route is Route.DECODE:
             return self._select_on_decode_route(sequences, batch.budget.overflow_rate)
-        candidates = [s for s in sequences if self._accepts_on_prompt_route(s)]
+        candidates = [sequence for sequence in sequences if self._accepts_on_prompt_route(sequence)]
         if batch.overtakes_replay:
-            candidates = [s for s in candidates if s.priority.service_class < ServiceClass.REPLAY]
+            candidates = [
+                sequence
+                for sequence in candidates
+                if sequence.priority.service_class < ServiceClass.REPLAY
+            ]
         selection = self._select_in_lane(batch.is_short, candidates)
         if selection and not self._prompt_cache.has_capacity_for(selection.sequence):
             # No other sequence starts meanwhile, so that short ones cannot starve a long one.
-            started = [s for s in candidates if s.needs_handover]
+            started = [sequence for sequence in candidates if sequence.needs_handover]
             selection = self._select_in_lane(batch.is_short, started)
         # A replay shares no chunk with a prompt, whose way through the last layers it would await.
-        if selection and any(s.is_replay != selection.sequence.is_replay for s in included):
+        if selection and any(
+            sequence.is_replay != selection.sequence.is_replay for sequence in included
+        ):
             return None
         return selection
 
@@ -93,8 +99,11 @@ class PrefillSelector:
             candidates.append(overflow)
         if not candidates:
             return None
-        first = min(candidates, key=lambda s: s.prefill_priority)
-        shortest = min(candidates, key=lambda s: (s.priority.service_class, s.unissued_count))
+        first = min(candidates, key=lambda sequence: sequence.prefill_priority)
+        shortest = min(
+            candidates,
+            key=lambda sequence: (sequence.priority.service_class, sequence.unissued_count),
+        )
         if (
             shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
             and self._overtaking_token_count > 0
@@ -109,7 +118,13 @@ class PrefillSelector:
         """
         policy = self._prompt_policy
         lanes = {sequence: policy.is_short_prompt(sequence) for sequence in backlog}
-        backlog.sort(key=lambda s: (s.priority.service_class, not lanes[s], s.prefill_priority))
+        backlog.sort(
+            key=lambda sequence: (
+                sequence.priority.service_class,
+                not lanes[sequence],
+                sequence.prefill_priority,
+            )
+        )
         ranks: dict[Sequence, tuple[ServiceClass, bool, bool, int]] = {}
         token_count, is_next = 0, True  # on the prompt route
         for index, sequence in enumerate(backlog):
@@ -140,19 +155,21 @@ class PrefillSelector:
         """
         if not candidates:
             return None
-        first = min(candidates, key=lambda s: s.prefill_priority)
+        first = min(candidates, key=lambda sequence: sequence.prefill_priority)
         has_credit = self._overtaking_token_count > 0 or not is_short
         sequences = [
-            s
-            for s in candidates
-            if self._prompt_policy.is_short_prompt(s) == is_short
+            sequence
+            for sequence in candidates
+            if self._prompt_policy.is_short_prompt(sequence) == is_short
             and (
-                s is first
-                or s.needs_handover
-                or (has_credit and s.priority.service_class is first.priority.service_class)
+                sequence is first
+                or sequence.needs_handover
+                or (has_credit and sequence.priority.service_class is first.priority.service_class)
             )
         ]
         if not sequences:
             return None
         is_overtaking = is_short and not self._prompt_policy.is_short_prompt(first)
-        return Selection(min(sequences, key=lambda s: s.prefill_priority), is_overtaking)
+        return Selection(
+            min(sequences, key=lambda sequence: sequence.prefill_priority), is_overtaking
+        )

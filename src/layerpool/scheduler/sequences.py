@@ -157,7 +157,9 @@ class Sequence:
         if not (steps := self.retained_lengths):
             return ()
         min_length = max(length for _, length in steps) - MAX_DECODE_ROW_TOKENS
-        index = max((i for i, (_, length) in enumerate(steps) if length < min_length), default=0)
+        index = max(
+            (index for index, (_, length) in enumerate(steps) if length < min_length), default=0
+        )
         return ((steps[index][0], 0), *steps[index + 1 :])
 
     @property
@@ -186,7 +188,7 @@ class Sequence:
     def trusted_cache(self) -> TrustedCache:
         offset, lengths = self.prefix_length, self.retained_lengths
         if lengths:
-            lengths = tuple((end, max(n - offset, 0)) for end, n in self.trusted_lengths)
+            lengths = tuple((end, max(length - offset, 0)) for end, length in self.trusted_lengths)
         return TrustedCache(self.sequence_id, self.committed_length - offset, lengths)
 
     def get_fenced_cache(self, layer_count: int) -> TrustedCache:
@@ -281,6 +283,6 @@ class Sequence:
         )
         self.issued_length = self.written_length = self.committed_length
         has_unequal_lengths = (
-            max(n for _, n in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS
+            max(length for _, length in steps) > self.committed_length + MAX_DECODE_ROW_TOKENS
         )
         self.retained_lengths = tuple(steps) if has_unequal_lengths else ()

@@ -192,7 +192,9 @@ class SequenceTable:
             lambda key: min((lengths.get(key, 0) for _, lengths in decode_lengths), default=0)
         )
         # The stream that has waited longest goes first, which shortens the longest pause.
-        for sequence in sorted(self.admitted.values(), key=lambda s: s.last_microbatch_id):
+        for sequence in sorted(
+            self.admitted.values(), key=lambda sequence: sequence.last_microbatch_id
+        ):
             sequence_id = sequence.sequence_id
             if not self.prefixes.is_prefix_complete(sequence.prefix):
                 self.readmit_sequence(now_s, sequence)

@@ -57,7 +57,9 @@ class WaitingQueue:
         The deadlines of a key without competitors advance faster than the admitted tokens. Later
         requests of other keys would otherwise pass the rest of its queue by that difference.
         """
-        index = bisect.bisect_left(self._entries, service_class, key=lambda e: e[0].service_class)
+        index = bisect.bisect_left(
+            self._entries, service_class, key=lambda entry: entry[0].service_class
+        )
         for priority, _, head in self._entries[index : index + 1]:
             if priority.service_class is service_class:
                 start = priority.deadline - DEADLINE_RATIO * _count_cost(head)
@@ -103,7 +105,9 @@ class WaitingQueue:
 
     def remove_sequence(self, sequence: Sequence) -> None:
         if sort_key := self._sort_keys.pop(sequence, None):
-            del self._entries[bisect.bisect_left(self._entries, sort_key, key=lambda e: e[:2])]
+            del self._entries[
+                bisect.bisect_left(self._entries, sort_key, key=lambda entry: entry[:2])
+            ]
 
     def get_sequences(self, max_count: int | None = None) -> list[Sequence]:
         return [sequence for _, _, sequence in self._entries[:max_count]]

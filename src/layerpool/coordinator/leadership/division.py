@@ -137,7 +137,9 @@ class LayoutManager:
         ):
             return
         unready_ids = {
-            k for k in layout.pipelines if self._router.get_pipeline_state(k) != "serving"
+            pipeline_id
+            for pipeline_id in layout.pipelines
+            if self._router.get_pipeline_state(pipeline_id) != "serving"
         }
         if unready_ids:
             self._unready_s = now_s
@@ -162,7 +164,11 @@ class LayoutManager:
             self._settings.pipeline_count,
             draining_names | unusable_names,
             self._may_split(now_s, len(nodes)),
-            {name: r.owned_layers for name, r in reports.items() if name in state.drained_nodes},
+            {
+                name: report.owned_layers
+                for name, report in reports.items()
+                if name in state.drained_nodes
+            },
             unready_ids,
             {key: self._get_required_token_count(key) for key in layout.pipelines},
             now_s >= self._split_backoff.end_s,

@@ -115,7 +115,9 @@ class PipelineLeader:
                 self.controller.import_cutovers(history.cutovers)
             except msgspec.DecodeError as error:
                 logger.warning("starting the history of moves anew: %s", error)
-        self._taken_epoch = max((x.epoch for x in self.controller.list_cutovers()), default=0)
+        self._taken_epoch = max(
+            (cutover.epoch for cutover in self.controller.list_cutovers()), default=0
+        )
         self._tasks = [
             tasks.start_task(coroutine)
             for coroutine in (
@@ -134,7 +136,11 @@ class PipelineLeader:
 
     def take_new_cutovers(self) -> list[Cutover]:
         """Return the cutovers of this term that no earlier call has returned."""
-        cutovers = [x for x in self.controller.list_cutovers() if x.epoch > self._taken_epoch]
+        cutovers = [
+            cutover
+            for cutover in self.controller.list_cutovers()
+            if cutover.epoch > self._taken_epoch
+        ]
         self._taken_epoch = cutovers[-1].epoch if cutovers else self._taken_epoch
         return cutovers
 

@@ -180,7 +180,9 @@ class BatchesApi:
         query = convert_fields(dict(request.query), _ListQuery, is_strict=False)
         tickets, prefix = await self._read_tickets(), layout.get_batch_key(request[API_KEY].id, "")
         records = await layout.read_values(self._store, prefix, BatchRecord)
-        batches = [_describe_batch(x, tickets.get(batch_id)) for batch_id, x in records.items()]
+        batches = [
+            _describe_batch(record, tickets.get(batch_id)) for batch_id, record in records.items()
+        ]
         return create_json_response(create_page(batches, query.after, query.limit))
 
     async def _list_all_batches(self, request: web.Request) -> web.Response:

@@ -68,7 +68,9 @@ class Collector:
     async def _discard_idle_uploads(self) -> None:
         markers, now_s = await self._store.get_prefix(layout.UPLOAD_PREFIX), self._clock.uptime_s
         versions = [(store_key, entry.revision) for store_key, entry in markers.items()]
-        self._upload_times_s = {x: self._upload_times_s.get(x, now_s) for x in versions}
+        self._upload_times_s = {
+            version: self._upload_times_s.get(version, now_s) for version in versions
+        }
         for (store_key, _), time_s in self._upload_times_s.items():
             if now_s - time_s > UPLOAD_TIMEOUT_S:
                 await discard_upload(self._store, store_key, markers[store_key])
@@ -91,7 +93,7 @@ class Collector:
         """
         for start in range(0, part_count, DELETE_KEY_COUNT):
             indexes = range(start, min(start + DELETE_KEY_COUNT, part_count))
-            await self._store.commit({}, [layout.get_part_key(file_id, i) for i in indexes])
+            await self._store.commit({}, [layout.get_part_key(file_id, index) for index in indexes])
         prefix = f"{layout.PART_PREFIX}{file_id}/"
         while entries := await self._store.get_prefix(prefix, DELETE_KEY_COUNT):
             await self._store.commit({}, list(entries))

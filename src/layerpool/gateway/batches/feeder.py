@@ -97,7 +97,8 @@ class Feeder:
             key, model = await self._api_keys.find_key(batch.key_id), self._registry.context.model
             assert key is not None  # a revoked key stays in the store
             results = await self._admissions.threads.run_call(
-                (key.id, "batch"), lambda: [prepare_line(batch, x, key, model) for x, _ in lines]
+                (key.id, "batch"),
+                lambda: [prepare_line(batch, line, key, model) for line, _ in lines],
             )
             for (line, requests), result in zip(lines, results, strict=True):
                 if isinstance(result, PreparedLine):
@@ -124,7 +125,7 @@ class Feeder:
             len(account.queued_lines) < MAX_QUEUED_LINE_COUNT * pipeline_count
             and len(account.lines) < MAX_STARTED_LINE_COUNT * pipeline_count
             and (slot_count is None or len(account.waiting) < slot_count)
-            and sum(x.state.prompt_usage.prompt_token_count for x in account.queued_lines)
+            and sum(line.state.prompt_usage.prompt_token_count for line in account.queued_lines)
             < MAX_QUEUED_TOKEN_COUNT
         )
 

@@ -146,7 +146,7 @@ class FilesApi:
         if content is None or "purpose" not in fields:
             raise ParameterError("purpose" if content else "file", "is required")
         retention_s = self._retention_s
-        if expiry := {name: fields[k] for k, name in _EXPIRY_FIELDS.items() if k in fields}:
+        if expiry := {name: fields[key] for key, name in _EXPIRY_FIELDS.items() if key in fields}:
             form = convert_fields({"expires_after": expiry}, _ExpiryForm, is_strict=False)
             retention_s = form.expires_after.seconds
         return FileRecord(
@@ -164,7 +164,9 @@ class FilesApi:
         query = convert_fields(dict(request.query), _ListQuery, is_strict=False)
         prefix = layout.get_file_key(request[API_KEY].id, "")
         records = (await layout.read_values(self._store, prefix, FileRecord)).values()
-        files = [_describe_file(x) for x in records if query.purpose in (None, x.purpose)]
+        files = [
+            _describe_file(record) for record in records if query.purpose in (None, record.purpose)
+        ]
         page = create_page(files, query.after, query.limit, query.order == "desc")
         return create_json_response(page)
 

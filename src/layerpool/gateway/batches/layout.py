@@ -192,7 +192,9 @@ async def measure_key_bytes(store: Store, key_id: str) -> int:
     """Return the stored size of the key's files, with those of its unfinished batches."""
     batches = await read_unfinished_batches(store, key_id)  # first, since their end creates files
     files = await read_values(store, get_file_key(key_id, ""), FileRecord)
-    contents = {x.file_id: x for batch in batches for x in (batch.input, *batch.results)}
+    contents = {
+        content.file_id: content for batch in batches for content in (batch.input, *batch.results)
+    }
     contents |= {file_id: record.content for file_id, record in files.items()}
     return sum(max(content.stored_bytes, MIN_FILE_BYTES) for content in contents.values())
 

@@ -22,7 +22,11 @@ def create_page(
     if after is not None:
         if not after.startswith(("file-", "batch_")):
             raise ParameterError("after", f"{after[:100]!r} is not the id of a file or a batch")
-        objects = [x for x in objects if (x["id"] < after if is_descending else x["id"] > after)]
+        objects = [
+            item
+            for item in objects
+            if (item["id"] < after if is_descending else item["id"] > after)
+        ]
     page = objects[:limit]
     return {
         "object": "list",

@@ -45,7 +45,10 @@ class PartEncoder:
             size_bytes=old.size_bytes + len(data),
             stored_bytes=old.stored_bytes + sum(map(len, parts)),
         )
-        return {layout.get_part_key(old.file_id, i): x for i, x in enumerate(parts, old.part_count)}
+        return {
+            layout.get_part_key(old.file_id, index): part
+            for index, part in enumerate(parts, old.part_count)
+        }
 
 
 async def read_content(store: Store, content: Content) -> AsyncIterator[bytes]:
@@ -65,4 +68,4 @@ async def read_content(store: Store, content: Content) -> AsyncIterator[bytes]:
 
 def _compress_parts(data: bytes) -> list[bytes]:
     starts = range(0, len(data), PART_BYTES)
-    return [zlib.compress(data[i : i + PART_BYTES], COMPRESSION_LEVEL) for i in starts]
+    return [zlib.compress(data[start : start + PART_BYTES], COMPRESSION_LEVEL) for start in starts]

@@ -133,7 +133,8 @@ class ResultWriter:
         batch, answers, error_indexes = self.batch, self._answers, self._error_indexes
         requests = [request for choices in answers.values() for request in choices]
         counts = zip(
-            *map(astuple, [batch.usage, *(x.compute_usage() for x in requests)]), strict=True
+            *map(astuple, [batch.usage, *(request.compute_usage() for request in requests)]),
+            strict=True,
         )
         self.update_batch(
             output=replace(self._output.content, line_count=batch.output.line_count + len(answers)),
@@ -143,7 +144,9 @@ class ResultWriter:
             usage=Usage(*map(sum, counts)),
             reasoning_token_count=batch.reasoning_token_count + self._reasoning_token_count,
             open_indexes=[
-                i for i in batch.open_indexes if i not in answers and i not in error_indexes
+                index
+                for index in batch.open_indexes
+                if index not in answers and index not in error_indexes
             ],
             saved_indexes=list(answers),
         )

@@ -109,7 +109,9 @@ class BatchRun:
 
     async def _load_requests(self, line_indexes: list[int]) -> list[list[Request]]:
         batch = self._writer.batch
-        return await gather_results(self._feeder.load_requests(batch, i) for i in line_indexes)
+        return await gather_results(
+            self._feeder.load_requests(batch, index) for index in line_indexes
+        )
 
     async def _read_unfinished_lines(self) -> AsyncIterator[list[tuple[Line, list[Request]]]]:
         """Yield groups of the lines without a result, with their requests.
@@ -133,7 +135,9 @@ class BatchRun:
                 await asyncio.sleep(COLLECTION_INTERVAL_S)
                 if admissions.done():
                     admissions.result()
-                lines = [x for x in self._lines.values() if x.is_completed or x.find_error()]
+                lines = [
+                    line for line in self._lines.values() if line.is_completed or line.find_error()
+                ]
                 self._finished_count = len(lines)
                 await self._write_results(lines[:MAX_COLLECTED_LINE_COUNT])
                 if get_time_s() - saved_s >= SAVE_INTERVAL_S:
@@ -154,7 +158,9 @@ class BatchRun:
     async def _admit_lines(self) -> None:
         async for lines in self._read_unfinished_lines():
             group = []
-            flags = await gather_results(self._feeder.has_all_choices(x) for _, x in lines)
+            flags = await gather_results(
+                self._feeder.has_all_choices(requests) for _, requests in lines
+            )
             for (line, requests), has_all_choices in zip(lines, flags, strict=True):
                 if has_all_choices:
                     self._add_line(line, requests, None)

@@ -159,7 +159,9 @@ class _ChunkEncoder:
         choice["token_index"] = index
         if self._has_logprobs:
             entry = self._generation.output.describe_logprobs(index)
-            choice["logprobs"] = _create_logprobs(self._record.api, lambda f: [f(entry)], [offset])
+            choice["logprobs"] = _create_logprobs(
+                self._record.api, lambda function: [function(entry)], [offset]
+            )
         if self._record.returns_token_ids:
             choice["token_ids"] = (token_id,)
             if index == 0:

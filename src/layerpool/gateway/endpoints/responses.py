@@ -42,7 +42,9 @@ _ECHOED_PARAMETERS = (*_ECHOED_DEFAULTS, "parallel_tool_calls", "tool_choice", "
 
 
 def select_echoed_fields(fields: JsonObject) -> JsonObject:
-    echoed_fields = {k: fields[k] for k in _ECHOED_PARAMETERS if fields.get(k) is not None}
+    echoed_fields = {
+        name: fields[name] for name in _ECHOED_PARAMETERS if fields.get(name) is not None
+    }
     return _ECHOED_DEFAULTS | echoed_fields
 
 
@@ -90,7 +92,9 @@ async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerato
         nonlocal event_count
         numbered_events = [item for item in enumerate(events, event_count) if item[0] > cursor]
         event_count += len(events)
-        return encode_pieces([p for n, event in numbered_events for p in _encode_event(event, n)])
+        return encode_pieces(
+            [part for number, event in numbered_events for part in _encode_event(event, number)]
+        )
 
     try:
         if generation.is_id_pending:
@@ -98,7 +102,9 @@ async def _generate_events(generation: Generation, cursor: int) -> AsyncGenerato
         async for data in encode_events(builder.create_opening_events()):
             yield data
         async for tokens in read_tokens(generation):
-            async for data in encode_events([e for t in tokens for e in builder.add_token(t)]):
+            async for data in encode_events(
+                [event for token in tokens for event in builder.add_token(token)]
+            ):
                 yield data
         await wait_for_stored_end([generation], needs_usage=True)
     except ApiError as error:

@@ -92,8 +92,10 @@ class ApiKeys:
         while not await self._try_write_key(key, 0):
             taken_names = _list_names((await self._read_keys())[0].values())
             stem = name[: MAX_LABEL_LENGTH - 10]
-            names = itertools.chain([name], (f"{stem} ({n})" for n in itertools.count(2)))
-            free_name = next(x for x in names if _normalize_name(x) not in taken_names)
+            names = itertools.chain([name], (f"{stem} ({number})" for number in itertools.count(2)))
+            free_name = next(
+                candidate for candidate in names if _normalize_name(candidate) not in taken_names
+            )
             key = msgspec.structs.replace(key, name=free_name)
         self._keys[key.id] = key
         return secret

@@ -168,7 +168,9 @@ class Admissions:
         self._registry.table.check_memory(key_id)
         call = partial(encode_records, admission, self._context.model)
         results = await self._run_in_thread((key_id, admission.body.needs_grammar), call)
-        cost = sum(REQUEST_COST + x.value_count // VALUES_PER_COST_UNIT for x, _ in results)
+        cost = sum(
+            REQUEST_COST + record.value_count // VALUES_PER_COST_UNIT for record, _ in results
+        )
         await self._context.loop_shares.wait_for_time(key_id, cost)
         return results
 

@@ -107,7 +107,9 @@ class Output:
         return create_logprob_entry(self._model.tokenizer, self.token_ids[token_index], logprobs)
 
     def list_logprobs(
-        self, token_indexes: Sequence[int], convert: Callable[[JsonObject], object] = lambda x: x
+        self,
+        token_indexes: Sequence[int],
+        convert: Callable[[JsonObject], object] = lambda item: item,
     ) -> list[object] | LazyArray:
         """Return an array with the result of `convert` for each token's `describe_logprobs`."""
         token_indexes = token_indexes[: bisect_left(token_indexes, len(self.logprobs))]

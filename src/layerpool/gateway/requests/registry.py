@@ -167,15 +167,20 @@ class GenerationRegistry:
         state = await self.change_request("release", request_id, key, ("completion", "chat"))
         assert state is not None
         record = await self.read_record(request_id, state)
-        choice_ids = [get_choice_id(request_id, i) for i in range(1, record.choice_count)]
-        await asyncio.gather(*(self._call_ledger(Access("release", x, key.id)) for x in choice_ids))
+        choice_ids = [get_choice_id(request_id, index) for index in range(1, record.choice_count)]
+        await asyncio.gather(
+            *(self._call_ledger(Access("release", choice_id, key.id)) for choice_id in choice_ids)
+        )
 
     def check_resume(self, choices: list[Generation], cursors: list[int]) -> None:
         """Raise a 503 instead of a silent stream, so that a proxy tries another gateway."""
         has_tokens = any(
-            x.visible_token_count > i + 1 for x, i in zip(choices, cursors, strict=True)
+            choice.visible_token_count > cursor + 1
+            for choice, cursor in zip(choices, cursors, strict=True)
         )
-        has_ended = all(x.has_ended or x.output.is_complete or x.error for x in choices)
+        has_ended = all(
+            choice.has_ended or choice.output.is_complete or choice.error for choice in choices
+        )
         is_reachable = self._backend.is_admitting() or not self._backend.is_leader_unreachable()
         is_reachable &= self._ledger.is_connected or not self._ledger.is_cut_off()
         if not (has_tokens or has_ended or is_reachable):
@@ -216,7 +221,9 @@ class GenerationRegistry:
         with contextlib.ExitStack() as readers:
             for choice in choices:
                 readers.enter_context(self.attach_reader(choice))
-            other_ids = [get_choice_id(first_id, i) for i in range(len(choices), choice_count)]
+            other_ids = [
+                get_choice_id(first_id, index) for index in range(len(choices), choice_count)
+            ]
             others = await self._load_generations(other_ids, key, is_streamed=True)
             for choice in others:
                 readers.enter_context(self.attach_reader(choice))
@@ -271,7 +278,7 @@ class GenerationRegistry:
         if not request_ids:
             return []
         results = await asyncio.gather(
-            *(self._read_request(x, key, is_streamed) for x in request_ids)
+            *(self._read_request(request_id, key, is_streamed) for request_id in request_ids)
         )
         self.check_model()
         generations = [self._activate_generation(record) for record, _ in results]
@@ -287,7 +294,11 @@ class GenerationRegistry:
         with contextlib.ExitStack() as readers:
             for generation in generations:
                 readers.enter_context(self.attach_reader(generation))
-            if loads := [x.load_output() for x in generations if x.lacks_stored_tokens()]:
+            if loads := [
+                generation.load_output()
+                for generation in generations
+                if generation.lacks_stored_tokens()
+            ]:
                 await asyncio.gather(*loads)
         return generations
 
@@ -458,7 +469,11 @@ class GenerationRegistry:
                 request_ids, full_due_s = list(active), now_s + full_interval_s
             else:
                 oldest_s = now_s - self._stall_timeout_s
-                request_ids = [k for k, x in active.items() if not x.has_computed_since(oldest_s)]
+                request_ids = [
+                    request_id
+                    for request_id, generation in active.items()
+                    if not generation.has_computed_since(oldest_s)
+                ]
             for index, request_id in enumerate(request_ids, 1):
                 if generation := self.table.active.get(request_id):
                     self._supervise_generation(generation)

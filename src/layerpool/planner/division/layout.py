@@ -59,15 +59,17 @@ class _PoolPlanner:
         self.next_pipeline_id = layout.next_pipeline_id
         self.pipelines = {
             pipeline_id: _Pipeline(
-                list(m.nodes),
-                list(m.leaving_nodes),
-                m.is_dissolving,
+                list(members.nodes),
+                list(members.leaving_nodes),
+                members.is_dissolving,
                 pipeline_id not in unready_ids,
                 required_token_counts.get(pipeline_id, 0),
             )
-            for pipeline_id, m in layout.pipelines.items()
+            for pipeline_id, members in layout.pipelines.items()
         }
-        self.speeds = {n: 1 / predict_nominal_duration_s(view.cost) for n, view in nodes.items()}
+        self.speeds = {
+            name: 1 / predict_nominal_duration_s(view.cost) for name, view in nodes.items()
+        }
         self.median_speed = median(self.speeds.values() or [1.0])
         link_rates = [view.link_bytes_per_s for view in nodes.values() if view.link_bytes_per_s]
         min_link_rate = MIN_RELATIVE_RATE * median(link_rates or [0.0])
@@ -81,7 +83,9 @@ class _PoolPlanner:
         return [pipeline for pipeline in self.pipelines.values() if not pipeline.is_dissolving]
 
     def can_serve(self, members: Iterable[str]) -> bool:
-        memory_bytes = {n: self.nodes[n].memory_bytes for n in members if n in self.nodes}
+        memory_bytes = {
+            name: self.nodes[name].memory_bytes for name in members if name in self.nodes
+        }
         token_count = self.manifest.min_context_tokens
         return can_serve_during_drains(
             self.manifest, memory_bytes, self.drained_layers, token_count
@@ -94,7 +98,7 @@ class _PoolPlanner:
         """
         if token_count is None:  # the pipeline's leader has not counted its streams
             return False
-        names = (n for n in members if n in self.nodes and n not in self.draining_names)
+        names = (name for name in members if name in self.nodes and name not in self.draining_names)
         memory_bytes = (self.nodes[name].memory_bytes for name in names)
         token_count = max(token_count, self.manifest.max_context_tokens)
         return can_hold_model(self.manifest, memory_bytes, token_count)
@@ -109,7 +113,10 @@ class _PoolPlanner:
             and self.can_serve(pipeline.nodes)
             and not self.can_serve_after_drains(pipeline.nodes)
             and self.can_serve_after_drains(self.nodes)
-            and any(p is not pipeline and self.can_serve(p.nodes) for p in self.active_pipelines)
+            and any(
+                other is not pipeline and self.can_serve(other.nodes)
+                for other in self.active_pipelines
+            )
         )
 
     def sum_speeds(self, members: Iterable[str]) -> float:
@@ -118,7 +125,9 @@ class _PoolPlanner:
 
     def get_unassigned_nodes(self) -> list[str]:
         assigned = {node for pipeline in self.pipelines.values() for node in pipeline.nodes}
-        return [n for n in self.nodes if n not in assigned and n not in self.draining_names]
+        return [
+            name for name in self.nodes if name not in assigned and name not in self.draining_names
+        ]
 
     def set_zones(self, fixed_count: int | None) -> None:
         pipelines = [pipeline.staying_nodes for pipeline in self.active_pipelines]
@@ -126,11 +135,19 @@ class _PoolPlanner:
 
     def limit_pipeline_counts(self) -> None:
         """Add no pipeline. One that dissolves may still become active again."""
-        homes = Counter(self.zones.find_home(p.staying_nodes) for p in self.pipelines.values())
-        self.zones.counts = {zone: min(n, homes[zone]) for zone, n in self.zones.counts.items()}
+        homes = Counter(
+            self.zones.find_home(pipeline.staying_nodes) for pipeline in self.pipelines.values()
+        )
+        self.zones.counts = {
+            zone: min(count, homes[zone]) for zone, count in self.zones.counts.items()
+        }
 
     def list_pipelines(self, zone: str) -> list[_Pipeline]:
-        return [p for p in self.active_pipelines if self.zones.find_home(p.staying_nodes) == zone]
+        return [
+            pipeline
+            for pipeline in self.active_pipelines
+            if self.zones.find_home(pipeline.staying_nodes) == zone
+        ]
 
     def count_missing_pipelines(self, zone: str) -> int:
         return self.zones.counts[zone] - len(self.list_pipelines(zone))
@@ -140,7 +157,7 @@ class _PoolPlanner:
 
     def list_leaving_nodes(self, zone: str) -> list[str]:
         return self.filter_nodes(
-            (n for p in self.pipelines.values() for n in p.leaving_nodes), zone
+            (name for pipeline in self.pipelines.values() for name in pipeline.leaving_nodes), zone
         )
 
     @property
@@ -159,7 +176,9 @@ class _PoolPlanner:
                 for node in pipeline.nodes
                 if node in self.nodes or absent_durations_s.get(node, 0.0) < timeout_s
             ]
-            pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n in pipeline.nodes]
+            pipeline.leaving_nodes = [
+                name for name in pipeline.leaving_nodes if name in pipeline.nodes
+            ]
             if pipeline.leaving_nodes and not self.can_serve_after_drains(pipeline.staying_nodes):
                 pipeline.leaving_nodes = []
 
@@ -170,7 +189,11 @@ class _PoolPlanner:
         for pipeline_id in idle_pipeline_ids & self.pipelines.keys():
             if self.pipelines[pipeline_id].is_dissolving:
                 del self.pipelines[pipeline_id]
-        failed_ids = [i for i, p in self.pipelines.items() if not self.can_serve(p.nodes)]
+        failed_ids = [
+            pipeline_id
+            for pipeline_id, pipeline in self.pipelines.items()
+            if not self.can_serve(pipeline.nodes)
+        ]
         unassigned = self.get_unassigned_nodes() if failed_ids else []
         for pipeline_id in list(failed_ids):
             members = self.pipelines[pipeline_id].nodes
@@ -179,15 +202,22 @@ class _PoolPlanner:
                     members.append(unassigned.pop())
                 failed_ids.remove(pipeline_id)
         if failed_ids and len(failed_ids) == len(self.pipelines):
-            is_restarting = any(t < RESTART_TIMEOUT_S for t in absent_durations_s.values())
+            is_restarting = any(
+                duration_s < RESTART_TIMEOUT_S for duration_s in absent_durations_s.values()
+            )
             if is_restarting or not self.can_serve(self.nodes):
                 return
             failed_ids.remove(
-                max(failed_ids, key=lambda i: len(self.nodes.keys() & self.pipelines[i].nodes))
+                max(
+                    failed_ids,
+                    key=lambda pipeline_id: len(
+                        self.nodes.keys() & self.pipelines[pipeline_id].nodes
+                    ),
+                )
             )
         for pipeline_id in failed_ids:
             members = self.pipelines[pipeline_id].nodes
-            if all(absent_durations_s.get(n, math.inf) >= RESTART_TIMEOUT_S for n in members):
+            if all(absent_durations_s.get(name, math.inf) >= RESTART_TIMEOUT_S for name in members):
                 del self.pipelines[pipeline_id]
 
     def distribute_nodes(self, names: list[str], pipelines: list[_Pipeline]) -> None:
@@ -200,10 +230,15 @@ class _PoolPlanner:
         speeds = [self.sum_speeds(pipeline.staying_nodes) for pipeline in pipelines]
         is_serving = [self.can_serve_full_context(pipeline.staying_nodes) for pipeline in pipelines]
         stored_layers = [
-            set[int]().union(*(self.nodes[n].disk_layers for n in p.nodes if n in self.nodes))
-            for p in pipelines
+            set[int]().union(
+                *(self.nodes[name].disk_layers for name in pipeline.nodes if name in self.nodes)
+            )
+            for pipeline in pipelines
         ]
-        switches = [{self.nodes[n].switch for n in p.nodes if n in self.nodes} for p in pipelines]
+        switches = [
+            {self.nodes[name].switch for name in pipeline.nodes if name in self.nodes}
+            for pipeline in pipelines
+        ]
         is_mixed = len({self.nodes[name].switch for name in names}.union(*switches)) > 1
         mean_speed = (sum(speeds) + self.sum_speeds(names)) / len(pipelines)
         for view in sorted(
@@ -212,16 +247,17 @@ class _PoolPlanner:
         ):
             name, disk_layers = view.name, view.disk_layers
             indexes = [
-                i
-                for i in range(len(pipelines) if is_mixed and view.switch else 0)
-                if view.switch in switches[i] and speeds[i] < MAX_SWITCH_SPEED_RATIO * mean_speed
+                index
+                for index in range(len(pipelines) if is_mixed and view.switch else 0)
+                if view.switch in switches[index]
+                and speeds[index] < MAX_SWITCH_SPEED_RATIO * mean_speed
             ]
-            indexes = indexes or [i for i, flag in enumerate(is_serving) if not flag]
+            indexes = indexes or [index for index, flag in enumerate(is_serving) if not flag]
             indexes = indexes or list(range(len(pipelines)))
-            max_speed = min(speeds[i] for i in indexes) + self.speeds[name] / 2
+            max_speed = min(speeds[index] for index in indexes) + self.speeds[name] / 2
             index = min(
-                (i for i in indexes if speeds[i] <= max_speed),
-                key=lambda i: (-len(disk_layers - stored_layers[i]), speeds[i]),
+                (index for index in indexes if speeds[index] <= max_speed),
+                key=lambda index: (-len(disk_layers - stored_layers[index]), speeds[index]),
             )
             switches[index].add(view.switch)
             pipelines[index].nodes.append(name)
@@ -270,7 +306,9 @@ class _PoolPlanner:
         for pipeline in self.pipelines.values():
             if pipeline.leaving_nodes:
                 pipeline.nodes = [node for node in pipeline.nodes if node not in names]
-                pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n not in names]
+                pipeline.leaving_nodes = [
+                    name for name in pipeline.leaving_nodes if name not in names
+                ]
 
     def list_useful_nodes(self, pipeline: _Pipeline) -> list[str]:
         return [node for node in pipeline.staying_nodes if self.speeds.get(node)]
@@ -293,7 +331,9 @@ class _PoolPlanner:
     def select_stored_nodes(self, names: list[str], zone: str) -> list[str] | None:
         """Return those of `names` that can start a pipeline of `zone` without a download."""
         size = self.get_pipeline_size(zone)
-        pipelines = {node: p for p in self.active_pipelines for node in p.nodes}
+        pipelines = {
+            node: pipeline for pipeline in self.active_pipelines for node in pipeline.nodes
+        }
 
         def is_available(name: str, selected: list[str]) -> bool:
             if (pipeline := pipelines.get(name)) is None:
@@ -307,7 +347,9 @@ class _PoolPlanner:
         zone_speed = self.sum_speeds(self.filter_nodes(self.nodes, zone)) or 1.0
         layers_per_speed = self.manifest.layer_count * self.zones.counts[zone] / zone_speed
         shares = {name: layers_per_speed * self.speeds[name] for name in names if self.speeds[name]}
-        candidates = sorted((self.nodes[n] for n in shares), key=lambda v: (v.owns_layers, v.name))
+        candidates = sorted(
+            (self.nodes[name] for name in shares), key=lambda view: (view.owns_layers, view.name)
+        )
         selected = select_stored_route(self.manifest, candidates, shares, is_available)
         return selected if selected and len(selected) <= size + 1 else None
 
@@ -319,14 +361,16 @@ class _PoolPlanner:
             return
         by_speed = sorted(free_nodes, key=lambda node: (self.speeds[node], node))
         taken_count = min(len(by_speed), ready_count * (size + 1))
-        taken = [by_speed[i * len(by_speed) // taken_count] for i in range(taken_count)]
+        taken = [by_speed[index * len(by_speed) // taken_count] for index in range(taken_count)]
         if may_fetch or self.select_stored_nodes(taken, zone):
             self.create_pipelines(taken, ready_count)
 
     def start_split(self, zone: str, may_fetch: bool) -> bool:
         """Start to vacate the nodes of one more pipeline, and return whether there are any."""
         pipelines = self.active_pipelines
-        members = self.filter_nodes((n for p in pipelines for n in self.list_useful_nodes(p)), zone)
+        members = self.filter_nodes(
+            (name for pipeline in pipelines for name in self.list_useful_nodes(pipeline)), zone
+        )
         names = self.select_stored_nodes(members, zone)
         if names is None and not may_fetch:
             return False
@@ -334,11 +378,19 @@ class _PoolPlanner:
         for pipeline in pipelines:
             pipeline.leaving_nodes += [node for node in pipeline.nodes if node in names]
         while len(names) < self.get_pipeline_size(zone) or not self.can_serve_full_context(names):
-            sources = [p for p in pipelines if not set(members).isdisjoint(p.staying_nodes)]
-            source = max(sources or pipelines, key=lambda p: self.sum_speeds(p.staying_nodes))
+            sources = [
+                pipeline
+                for pipeline in pipelines
+                if not set(members).isdisjoint(pipeline.staying_nodes)
+            ]
+            source = max(
+                sources or pipelines, key=lambda pipeline: self.sum_speeds(pipeline.staying_nodes)
+            )
             if (node := self.select_leaving_node(source, zone, len(names))) is None:
                 for pipeline in pipelines:
-                    pipeline.leaving_nodes = [n for n in pipeline.leaving_nodes if n not in names]
+                    pipeline.leaving_nodes = [
+                        name for name in pipeline.leaving_nodes if name not in names
+                    ]
                 return False
             source.leaving_nodes.append(node)
             names.append(node)
@@ -361,7 +413,9 @@ class _PoolPlanner:
             elif pipeline.is_dissolving:
                 zone = self.zones.find_home(pipeline.staying_nodes)
                 pipeline.is_dissolving = self.count_missing_pipelines(zone) <= 0
-        for pipeline in sorted(self.active_pipelines, key=lambda p: self.sum_speeds(p.nodes)):
+        for pipeline in sorted(
+            self.active_pipelines, key=lambda pipeline: self.sum_speeds(pipeline.nodes)
+        ):
             active_count = len(self.active_pipelines)
             if active_count == 1 or len(self.pipelines) - active_count >= self.max_change_count:
                 break
@@ -373,7 +427,9 @@ class _PoolPlanner:
 
     def balance_pipelines(self, zone: str) -> None:
         """Vacate one node of each of the fastest pipelines, if the slowest are far behind."""
-        by_speed = sorted(self.list_pipelines(zone), key=lambda p: self.sum_speeds(p.nodes))
+        by_speed = sorted(
+            self.list_pipelines(zone), key=lambda pipeline: self.sum_speeds(pipeline.nodes)
+        )
         for slow, fast in zip(by_speed[: self.max_change_count], by_speed[::-1], strict=False):
             has_more = len(self.list_useful_nodes(fast)) >= len(self.list_useful_nodes(slow)) + 3
             low_speed, high_speed = self.sum_speeds(slow.nodes), self.sum_speeds(fast.nodes)
@@ -476,8 +532,10 @@ def plan_pool(
     else:
         planner.create_layout()
     pipelines = {
-        pipeline_id: PipelineMembers(tuple(p.nodes), tuple(p.leaving_nodes), p.is_dissolving)
-        for pipeline_id, p in planner.pipelines.items()
+        pipeline_id: PipelineMembers(
+            tuple(pipeline.nodes), tuple(pipeline.leaving_nodes), pipeline.is_dissolving
+        )
+        for pipeline_id, pipeline in planner.pipelines.items()
     }
     if pipelines == layout.pipelines:
         return layout

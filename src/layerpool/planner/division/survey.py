@@ -64,7 +64,7 @@ def survey_switches(nodes: Sequence[str], slow_ratio: float, rng: random.Random)
             groups = _cluster_nodes(nodes, rounds)
         if len(groups) > 1 and (yield from _confirm_groups(groups, rounds, rng)):
             for group in groups:  # alone, so that slower uplinks do not limit it
-                others = _interleave_groups([g for g in groups if g is not group], rng)
+                others = _interleave_groups([other for other in groups if other is not group], rng)
                 rounds.append((yield list(zip(group, others, strict=False))))
             return [(group, _estimate_uplink_ratio(group, groups, rounds)) for group in groups]
     return None
@@ -84,7 +84,11 @@ def _estimate_uplink_ratio(
     inside = set(group)
     outside = set[str]().union(*groups) - inside
     return max(
-        sum(ratio for (a, b), ratio in ratios.items() if a in inside and b in outside)
+        sum(
+            ratio
+            for (sender, receiver), ratio in ratios.items()
+            if sender in inside and receiver in outside
+        )
         for ratios in rounds
     )
 
@@ -135,7 +139,7 @@ def _find_threshold(rounds: list[Ratios]) -> float:
 
 def _cluster_nodes(nodes: Sequence[str], rounds: list[Ratios]) -> list[list[str]]:
     """Group the nodes so that fast transfers stay within groups (correlation clustering)."""
-    indexes, threshold = {node: i for i, node in enumerate(nodes)}, _find_threshold(rounds)
+    indexes, threshold = {node: index for index, node in enumerate(nodes)}, _find_threshold(rounds)
     affinities = np.zeros((len(nodes), len(nodes)))
     for (source, destination), ratio in chain.from_iterable(map(dict.items, rounds)):
         affinities[indexes[source], indexes[destination]] += min(ratio, 1.0) - threshold
@@ -175,12 +179,16 @@ def _confirm_groups(
         ring = _create_ring(_interleave_groups(groups, rng))
         across = yield [transfer for transfer in ring if len({*map(indexes.get, transfer)}) > 1]
         rounds += [within, across]
-        sent, received = ({t[end]: ratio for t, ratio in within.items()} for end in (0, 1))
+        sent, received = (
+            {transfer[end]: ratio for transfer, ratio in within.items()} for end in (0, 1)
+        )
         slowdowns = defaultdict(list)
         for (source, destination), ratio in across.items():
             if expected_ratio := min(sent.get(source, 0.0), received.get(destination, 0.0), 1.0):
                 slowdowns[indexes[source]].append(ratio / expected_ratio)
-        if any(median(slowdowns[i] or [1.0]) > MAX_CROSSING_RATIO for i in range(len(groups))):
+        if any(
+            median(slowdowns[index] or [1.0]) > MAX_CROSSING_RATIO for index in range(len(groups))
+        ):
             return False
     return True
 
@@ -199,10 +207,14 @@ def update_groups(
         votes = [
             name
             for names in (labels, old_names)
-            for name, _ in Counter(names[n] for n in group.nodes if names.get(n)).most_common()
+            for name, _ in Counter(
+                names[name] for name in group.nodes if names.get(name)
+            ).most_common()
         ]
         taken = {*new_names.values()}
-        unused = (name for i in count(1) if (name := f"inferred-{i}") not in {*previous, *taken})
+        unused = (
+            name for index in count(1) if (name := f"inferred-{index}") not in {*previous, *taken}
+        )
         name = next((name for name in votes if name not in taken), None) or next(unused)
         new_names |= dict.fromkeys(group.nodes, name)
         rates[name] = group.uplink_bytes_per_s or rates.get(name, 0.0)
@@ -213,5 +225,7 @@ def update_groups(
         members[successor] += [node for node in group.nodes if node not in new_names]
     for node, name in new_names.items():
         members[name].append(node)
-    groups = {n: SwitchGroup(tuple(sorted(members[n])), rates[n]) for n in sorted(members)}
+    groups = {
+        name: SwitchGroup(tuple(sorted(members[name])), rates[name]) for name in sorted(members)
+    }
     return groups if len(groups) > 1 else {}

@@ -77,7 +77,8 @@ class Zones:
         for zone in sorted({SHARED_ZONE, *self._switches}):
             memory_bytes = [view.memory_bytes for view in views[zone]]
             full, reduced = (
-                self._count_model_copies(memory_bytes, n) for n in (COPY_COUNT, LONG_COPY_COUNT)
+                self._count_model_copies(memory_bytes, count)
+                for count in (COPY_COUNT, LONG_COPY_COUNT)
             )
             node_count = len(memory_bytes) + SWITCH_NODE_DEFICIT * bool(zone)
             supported = max(
@@ -88,7 +89,9 @@ class Zones:
                 min(len(memory_bytes) / MIN_PIPELINE_NODE_COUNT, full / SHRINK_RATIO),
                 supported / SHRINK_RATIO * (len(memory_bytes) >= MIN_PIPELINE_NODE_COUNT),
             )
-            absent_count = sum(n not in self._nodes for p in pipelines[zone] for n in p)
+            absent_count = sum(
+                name not in self._nodes for pipeline in pipelines[zone] for name in pipeline
+            )
             tolerated += absent_count / MIN_PIPELINE_NODE_COUNT
             counts[zone] = max(int(supported), min(len(pipelines[zone]), int(tolerated)), 0)
         return counts

@@ -133,7 +133,10 @@ class BatchMix:
         mean_share = sum(time_s * share for time_s, share, _ in rows) / weight
         mean_ratio = sum(time_s * ratio for time_s, _, ratio in rows) / weight
         variance = sum(time_s * (share - mean_share) ** 2 for time_s, share, _ in rows) / weight
-        covariance = sum(t * (share - mean_share) * ratio for t, share, ratio in rows) / weight
+        covariance = (
+            sum(duration_s * (share - mean_share) * ratio for duration_s, share, ratio in rows)
+            / weight
+        )
         slope = covariance / (variance + 0.01)
         variable_factor = max(mean_ratio - slope * mean_share, mean_ratio / 4)
         fixed_factor = max(mean_ratio + slope * (1 - mean_share), mean_ratio / 4)

@@ -127,7 +127,9 @@ class LoadEstimator:
         if previous:
             stream_ratio = load.stream_count / previous.stream_count
             token_ratio = (1 + load.prompt_ratio) / (1 + previous.prompt_ratio)
-            if all(1 / CHANGE_RATIO < r < CHANGE_RATIO for r in (stream_ratio, token_ratio)):
+            if all(
+                1 / CHANGE_RATIO < ratio < CHANGE_RATIO for ratio in (stream_ratio, token_ratio)
+            ):
                 return ""
         self._reported_load = load
         peak_count = round(load.stream_count)

@@ -27,7 +27,9 @@ class NetworkEstimator:
     def record_view(self, now_s: float, view: PipelineView) -> None:
         elapsed_s, self._recorded_s = min(now_s - self._recorded_s, 1.0), now_s
         self._link_rates = {name: node.link_bytes_per_s for name, node in view.nodes.items()}
-        self._uplinks = {n.name: (n.switch, n.uplink_bytes_per_s) for n in view.nodes.values()}
+        self._uplinks = {
+            node.name: (node.switch, node.uplink_bytes_per_s) for node in view.nodes.values()
+        }
         if rates := sorted(rate for rate in self._link_rates.values() if rate):
             self._byte_s = 1 / rates[len(rates) * 3 // 4]
             if view.is_rebalancing_enabled and elapsed_s > 0:

@@ -211,10 +211,10 @@ class Estimator:
     def update_scale(self, now_s: float) -> None:
         """Follow the change that is common to all nodes, and compare the nodes once a block."""
         slowdowns = [
-            e.recent_measured_s / e.recent_expected_s
-            for e in self.nodes.values()
-            if now_s - e.sampled_at_s < 2 * BLOCK_DURATION_S
-            if e.recent_expected_s and not e.is_degraded
+            estimate.recent_measured_s / estimate.recent_expected_s
+            for estimate in self.nodes.values()
+            if now_s - estimate.sampled_at_s < 2 * BLOCK_DURATION_S
+            if estimate.recent_expected_s and not estimate.is_degraded
         ]
         if len(slowdowns) >= MIN_MEDIAN_NODE_COUNT:
             slowdown = median(slowdowns)
@@ -229,7 +229,9 @@ class Estimator:
 
     def get_noise(self) -> float:
         """Return the typical relative standard deviation of a node's speed."""
-        variances = [e.variance for e in self.nodes.values() if e.block_count > 2]
+        variances = [
+            estimate.variance for estimate in self.nodes.values() if estimate.block_count > 2
+        ]
         return math.sqrt(median(variances)) if variances else 0.0
 
     def select_probe_nodes(self, now_s: float) -> tuple[str, ...]:
@@ -301,7 +303,10 @@ class Estimator:
         self.shape, self._average_scale = _normalize_cost(cost), predict_nominal_duration_s(cost)
         for estimate in self.nodes.values():
             ratio = self._mix.get_relative_ratio(estimate.cost_ratios)
-            own_count = max((e.block_count for e in estimate.cost_ratios.values()), default=0)
+            own_count = max(
+                (ratio_estimate.block_count for ratio_estimate in estimate.cost_ratios.values()),
+                default=0,
+            )
             if estimate.is_degraded or (ratio is None and estimate.block_count):
                 continue
             layer_s = self._convert_cost(estimate.reference_cost) * (ratio or 1.0)
@@ -313,7 +318,9 @@ class Estimator:
         entries = list(estimate.cost_ratios.values())
         weights = [entry.block_predicted_s for entry in entries]
         deviations = [entry.close_block() for entry in entries]
-        deviation = sum(d * w for d, w in zip(deviations, weights, strict=True)) / sum(weights)
+        deviation = sum(
+            deviation * weight for deviation, weight in zip(deviations, weights, strict=True)
+        ) / sum(weights)
         estimate.block_started_at_s = math.inf
         estimate.block_count = min(estimate.block_count + 1, AVERAGE_BLOCK_COUNT)
         if estimate.block_count > 1:
@@ -339,7 +346,9 @@ class Estimator:
         return next((CostRatio(entry.ratio) for entry in neighbours if entry.block_count), None)
 
     def _get_lost_time_threshold_s(self) -> float:
-        stalls_s = [e.stalls_s.value for e in self.nodes.values() if e.block_count]
+        stalls_s = [
+            estimate.stalls_s.value for estimate in self.nodes.values() if estimate.block_count
+        ]
         return max(LOST_TIME_THRESHOLD_S, STALL_THRESHOLD_RATIO * median_low(stalls_s or [0.0]))
 
     def _detect_slowdown(

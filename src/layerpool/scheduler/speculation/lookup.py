@@ -14,7 +14,10 @@ The first token has two further sets of levels: for an earlier match that agrees
 """
 INITIAL_RATIOS = 3 * (0.0, 0.0, 0.5, 0.6, 0.7, 0.8, 0.8, 0.8, 0.9)
 """Of acceptance, by level. Even random tokens have short matches, so those start without drafts."""
-_LEVELS = [sum(n <= length for n in MATCH_LENGTHS) - 1 for length in range(MATCH_LENGTHS[-1] + 1)]
+_LEVELS = [
+    sum(min_length <= length for min_length in MATCH_LENGTHS) - 1
+    for length in range(MATCH_LENGTHS[-1] + 1)
+]
 
 
 class NgramLookup:
@@ -29,7 +32,9 @@ class NgramLookup:
         match_length, end = self._find_longest_match()
         source = sequence.get_token_ids(end, end + max_count) if match_length else []
         token_ids = (source * max_count)[:max_count]  # a match that overlaps the end repeats
-        levels = [_LEVELS[min(match_length + i, MATCH_LENGTHS[-1])] for i in range(len(token_ids))]
+        levels = [
+            _LEVELS[min(match_length + index, MATCH_LENGTHS[-1])] for index in range(len(token_ids))
+        ]
         text = self._text
         if levels and (start := text.rfind(text[-match_length:], 0, end - 1)) >= 0:
             levels[0] += len(MATCH_LENGTHS) * (1 if text[start + match_length] == text[end] else 2)

@@ -37,7 +37,9 @@ class ModelDrafter:
         self._has_model = has_model
         self._speculator = speculator
         self._admitted = admitted
-        initial_ratios = [(i + 0.5) / CONFIDENCE_LEVEL_COUNT for i in range(CONFIDENCE_LEVEL_COUNT)]
+        initial_ratios = [
+            (level + 0.5) / CONFIDENCE_LEVEL_COUNT for level in range(CONFIDENCE_LEVEL_COUNT)
+        ]
         # For greedy requests, and for all others.
         self._acceptances = [AcceptanceTable(initial_ratios) for _ in range(2)]
         self._job: DraftJob | None = None
@@ -65,7 +67,7 @@ class ModelDrafter:
         if any(stream.draft.gain < self._mean_gain for stream in due_streams):
             timeout_s = 2 * MAX_DRAFT_COUNT * self._step_s
             self._deadline_s = now_s + min(max(timeout_s, MIN_TIMEOUT_S), MAX_TIMEOUT_S)
-        lagging_streams = (s for s in streams if _count_lag(s) > MAX_LAG_TOKEN_COUNT)
+        lagging_streams = (stream for stream in streams if _count_lag(stream) > MAX_LAG_TOKEN_COUNT)
         requests = requests or list(map(_create_catch_up_request, islice(lagging_streams, 1)))
         if requests or freed_ids:
             self._job, self._live_ids = DraftJob(requests, live_ids), live_ids
@@ -81,7 +83,7 @@ class ModelDrafter:
             for stream in speculator.streams.values():
                 stream.model_length = 0
             return
-        if step_count := max((len(p.token_ids) for p in result.proposals), default=0):
+        if step_count := max((len(proposal.token_ids) for proposal in result.proposals), default=0):
             step_s = min(duration_s, MAX_TIMEOUT_S) / step_count
             self._step_s += (step_s - self._step_s) / (AVERAGED_JOB_COUNT if self._step_s else 1)
         for request, proposal in zip(requests, result.proposals, strict=True):
@@ -93,7 +95,9 @@ class ModelDrafter:
                 acceptance = self._acceptances[request.sampling.temperature > 0]
                 gain = speculator.offer_proposal(stream, acceptance, proposal, wait_s)
                 gain = max(gain - duration_s * speculator.policy.tokens_per_s, -1.0)
-                ratio = sum(acceptance.ratios[i] for i in proposal.levels) / len(proposal.levels)
+                ratio = sum(acceptance.ratios[level] for level in proposal.levels) / len(
+                    proposal.levels
+                )
                 self._mean_gain += (gain - self._mean_gain) / AVERAGED_JOB_COUNT
                 self._mean_ratio += (ratio - self._mean_ratio) / AVERAGED_JOB_COUNT
 

@@ -86,7 +86,7 @@ class DraftPolicy:
         """Return how many tokens of a proposal are worth their time, and their gain in tokens."""
         cost = self.tokens_per_s * self.token_s
         margin = MIN_MARGIN + MARGIN_RATIO * self.token_s / self.cycle_s if has_margin else 0.0
-        gains = [p - cost for p in probabilities if p > cost + margin]
+        gains = [probability - cost for probability in probabilities if probability > cost + margin]
         return len(gains), sum(gains)
 
     def record_cycle(self, token_count: int, draft_count: int, wait_s: float) -> None:
