@@ -119,7 +119,7 @@ async def test_process_that_stops_answering_is_replaced(samplers, monkeypatch):
     [child] = find_sampler_processes()
     child.suspend()
     with monkeypatch.context() as patch:
-        patch.setattr(process, "MAX_SILENCE_S", math.inf)  # its lack of CPU time must suffice
+        patch.setattr(process, "MAX_IDLE_S", math.inf)  # its lack of CPU time must suffice
         assert (await samplers.run_job(create_job("a"))).parameters is None
     assert (await samplers.run_job(create_job("a"))).parameters is not None
 

@@ -180,7 +180,7 @@ class FakeBackend:
             token_ids = [*script, END_TOKEN_ID]
             stream.append(token_ids[index % len(token_ids)])
 
-    async def wait_for_silent_workers(self):
+    async def wait_for_unresponsive_workers(self):
         pass
 
     def select_pipeline(self, prompt_token_count=0):

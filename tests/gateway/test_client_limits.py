@@ -8,7 +8,7 @@ import openai
 import pytest
 
 from layerpool.errors import PoolUnavailableError
-from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
+from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_IDLE_S
 from layerpool.gateway.http import PROXY_RETRY_HEADER
 from tests.gateway.fakes import wait_until
 from tests.gateway.test_answers import post_body
@@ -83,13 +83,13 @@ async def test_chained_stream_starts_while_its_predecessor_is_completed(gateway,
 async def test_first_attempt_behind_the_proxy_outlasts_a_constructor_timeout(gateway, session):
     gateway.backend.token_limit = 1
     session.headers.update({"X-Stainless-Lang": "js", "X-Proxy-Retries-503": "true"})
-    async with asyncio.timeout(2 * UNKNOWN_TIMEOUT_SILENCE_S):
+    async with asyncio.timeout(2 * UNKNOWN_TIMEOUT_IDLE_S):
         await post_body(session, gateway, prompt="a")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Node sends no constructor timeout")
 async def test_default_node_client_gets_the_status_of_a_late_error(start_gateway, session):
-    gateway = await start_gateway(stall_timeout_s=3 * UNKNOWN_TIMEOUT_SILENCE_S)
+    gateway = await start_gateway(stall_timeout_s=3 * UNKNOWN_TIMEOUT_IDLE_S)
     gateway.backend.token_limit = 1
     session.headers["X-Stainless-Lang"] = "js"
     async with post_body(session, gateway, prompt="a") as response:

@@ -11,7 +11,7 @@ import openai
 import pytest
 
 from layerpool.errors import PoolUnavailableError
-from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_SILENCE_S
+from layerpool.gateway.delayed_response import UNKNOWN_TIMEOUT_IDLE_S
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.openai.text import OutputDecoder
 from tests.gateway.conftest import create_session
@@ -128,7 +128,7 @@ async def test_proxy_can_repeat_the_first_attempt_of_a_node_client(gateway, sess
     session.headers.update({"X-Stainless-Lang": "js", "X-Proxy-Retries-503": "true"})
     session.headers["X-Stainless-Retry-Count"] = str(retry_count)
     task = asyncio.ensure_future(post_body(session, gateway, prompt="a"))
-    await asyncio.wait([task], timeout=15 if retry_count else 2 * UNKNOWN_TIMEOUT_SILENCE_S)
+    await asyncio.wait([task], timeout=15 if retry_count else 2 * UNKNOWN_TIMEOUT_IDLE_S)
     assert task.done() == bool(retry_count)
     gateway.backend.token_limit = 10**9
     await (await task).json()

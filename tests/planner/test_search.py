@@ -10,9 +10,9 @@ from layerpool.planner.cost_model import NodeSums
 from layerpool.planner.cutover import select_failover
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.planner.replanning import Replanner, run_step_without_limit
-from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
+from layerpool.planner.score import VIOLATION_PENALTY, PlanScorer
 from layerpool.planner.search import _draw_neighbours
-from layerpool.planner.starts import repair_plan, vacate_slow_nodes
+from layerpool.planner.starts import evacuate_slow_nodes, repair_plan
 from layerpool.planner.target import Mode, Target
 from layerpool.protocol.plans import create_stages
 from tests.planner.pools import Pool
@@ -108,7 +108,7 @@ def test_decode_layers_of_throttled_nodes_go_to_the_least_loaded_standbys(
     speeds, throttled_indexes, expected_owners
 ):
     snapshot = create_throttled_snapshot(speeds, [0, 0, 0, 0, 1, 1], throttled_indexes)
-    assert vacate_slow_nodes(snapshot).tolist() == [expected_owners, [0] * 6]
+    assert evacuate_slow_nodes(snapshot).tolist() == [expected_owners, [0] * 6]
     assert snapshot.plan[0].tolist() == [0, 0, 0, 0, 1, 1]
 
 
@@ -119,13 +119,13 @@ def test_a_throttled_node_keeps_the_layers_that_have_no_ready_standby():
     snapshot = replace_nodes(
         snapshot, ["node-01"], loaded_layers=frozenset({1, 2, 3}), cache_backlogs=backlogs
     )
-    assert vacate_slow_nodes(snapshot)[0].tolist() == [0, 0, 0, 1]
+    assert evacuate_slow_nodes(snapshot)[0].tolist() == [0, 0, 0, 1]
 
 
 def test_a_leaving_node_gets_no_layer_of_a_throttled_node():
     snapshot = create_throttled_snapshot([1, 1, 0.1], [0] * 4)
     snapshot = replace(snapshot, is_usable=np.array([True, False, True]))
-    assert vacate_slow_nodes(snapshot)[0].tolist() == [2] * 4
+    assert evacuate_slow_nodes(snapshot)[0].tolist() == [2] * 4
 
 
 def test_only_the_decode_route_waits_for_the_cache():
@@ -138,7 +138,7 @@ def test_only_the_decode_route_waits_for_the_cache():
     assert (prompt_s == 0).all()
     plans = np.array([[[0] * 4, [1] * 4], [[1] * 4, [0] * 4]])
     scores = create_scorer(snapshot).score_plans(plans, True)[0]
-    assert (scores < -VIOLATION_PRICE / 2).tolist() == [False, True]
+    assert (scores < -VIOLATION_PENALTY / 2).tolist() == [False, True]
 
 
 def test_a_step_that_needs_a_transfer_loses_to_a_plan_that_lacks_memory():
@@ -147,7 +147,7 @@ def test_a_step_that_needs_a_transfer_loses_to_a_plan_that_lacks_memory():
     snapshot = replace_nodes(snapshot, ["node-00"], memory_bytes=int(snapshot.weight_bytes[0]))
     plans = np.array([[[0, 0, 0, 0]] * 2, [[0, 0, 0, 1]] * 2])
     running_score, unready_score = create_scorer(snapshot).score_plans(plans, False)[0]
-    assert running_score > unready_score + VIOLATION_PRICE
+    assert running_score > unready_score + VIOLATION_PENALTY
 
 
 def test_a_plan_whose_layers_have_no_room_for_a_second_copy_has_a_lower_score():
@@ -160,7 +160,7 @@ def test_a_plan_whose_layers_have_no_room_for_a_second_copy_has_a_lower_score():
         ).score_plans(plans, False)[0, 0]
         for size_bytes in (memory_bytes, int(memory_bytes - snapshot.cache_bytes))
     )
-    assert roomy_score - exposed_score > PlannerParameters().exposure_price
+    assert roomy_score - exposed_score > PlannerParameters().exposure_penalty
 
 
 @pytest.mark.parametrize(

@@ -22,7 +22,7 @@ from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.scheduler import Scheduler
 from layerpool.scheduler.states import SequenceStateError
 from layerpool.store.interface import StoreUnavailableError
-from layerpool.transport.connection import KEEP_ALIVE_INTERVAL_S, MAX_SILENT_INTERVAL_COUNT
+from layerpool.transport.connection import KEEP_ALIVE_INTERVAL_S, MAX_IDLE_INTERVAL_COUNT
 from layerpool.worker import memory
 from layerpool.worker.node import WorkerNode
 from tests.simulation.model import ENTRY_BYTES, FULL_LAYER_BYTES, LAYER_BYTES
@@ -32,7 +32,7 @@ MAX_REFUSAL_DELAY_S = 2.5  # failure detection, a brief quarantine and two repor
 MAX_OUTAGE_AFTER_FAULT_S = 30.0
 MIN_MEMORY_SHORTAGE_S = 25.0
 MAX_PROMPT_RETENTION_S = 2.0
-DEAD_CONNECTION_TIMEOUT_S = (MAX_SILENT_INTERVAL_COUNT + 2) * KEEP_ALIVE_INTERVAL_S
+DEAD_CONNECTION_TIMEOUT_S = (MAX_IDLE_INTERVAL_COUNT + 2) * KEEP_ALIVE_INTERVAL_S
 """A simulated host resets no connection after a power loss, so its peers need this long."""
 
 

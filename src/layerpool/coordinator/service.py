@@ -34,8 +34,11 @@ from layerpool.coordinator.status.observation import (
     sum_first_token_waits,
 )
 from layerpool.coordinator.status.risks import add_risks
-from layerpool.coordinator.status.silence import WORKER_RECONNECT_S, SilenceFilter
 from layerpool.coordinator.status.switch_status import add_switches
+from layerpool.coordinator.status.unresponsive_workers import (
+    WORKER_RECONNECT_S,
+    UnresponsiveWorkerFilter,
+)
 from layerpool.coordinator.storage.control_state import (
     CONTROL_PREFIX,
     COORDINATOR_PREFIX,
@@ -166,7 +169,7 @@ class Coordinator:
         self._surveyor = SwitchSurveyor(
             store, self._workers, lambda: self._state, self._has_running_requests
         )
-        self._silence = SilenceFilter(
+        self._worker_filter = UnresponsiveWorkerFilter(
             model.manifest, settings.pool.failure_timeout_s, self._workers, lambda: self._state
         )
         self._peers = PeerLinks(
@@ -174,7 +177,7 @@ class Coordinator:
             self._router,
             self._tasks,
             self._served_model,
-            self._silence.filter_report,
+            self._worker_filter.filter_report,
         )
         self._monitor = PoolMonitor(
             model.manifest,
@@ -234,8 +237,8 @@ class Coordinator:
 
     # The gateway's interface.
 
-    async def wait_for_silent_workers(self) -> None:
-        await self._silence.wait_for_silent_workers(lambda: self._router.is_admitting)
+    async def wait_for_unresponsive_workers(self) -> None:
+        await self._worker_filter.wait_for_unresponsive_workers(lambda: self._router.is_admitting)
 
     def select_pipeline(self, prompt_token_count: int = 0) -> int:
         try:
@@ -317,7 +320,7 @@ class Coordinator:
         conditions = list_key_conditions(self._router.first_token_waits, self.api_keys, name)
         if is_settled or not is_ready:
             nodes, outage, _ = self._monitor.describe_pool(self._state, reports, {})
-            if is_settled and not self._silence.is_reconnecting:
+            if is_settled and not self._worker_filter.is_reconnecting:
                 conditions += list_pool_conditions(
                     reports, nodes, self._state.is_rebalancing_enabled
                 )
@@ -347,7 +350,7 @@ class Coordinator:
         return self._has_peers and is_settled and self._router.has_unreachable_leader
 
     async def get_status(self) -> PoolStatus:
-        await self._silence.wait_for_reconnections(self.is_ready)
+        await self._worker_filter.wait_for_reconnections(self.is_ready)
         replies = [*await self._peers.collect_statuses(), self._create_status_reply()]
         statuses = sorted(
             (pipeline for reply in replies for pipeline in reply.pipelines),
@@ -556,7 +559,7 @@ class Coordinator:
     def _broadcast_report(self) -> None:
         self._last_report = report = self._create_report()
         self._router.handle_coordinator_report(
-            self._send_to_local_leader, self._silence.filter_report(report)
+            self._send_to_local_leader, self._worker_filter.filter_report(report)
         )
         for gateway in self._gateways:
             gateway(report)
@@ -626,7 +629,7 @@ class Coordinator:
 
     def _limit_report_rate(self, state: ControlState) -> None:
         """Keep current the reports of the pipelines that this coordinator leads, or soon may."""
-        own_ids = self._leaders.keys() | self._router.list_silent_pipelines()
+        own_ids = self._leaders.keys() | self._router.list_unresponsive_pipelines()
         foreign_ids = state.leaders.keys() - own_ids
         self._workers.limit_report_rate(
             {name for name, key in self._pipeline_ids.items() if key in foreign_ids}

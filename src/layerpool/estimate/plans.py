@@ -74,7 +74,7 @@ class PlannedPipeline:
         )
 
     def search_routes(self, model: CostModel, token_count: int) -> Routes:
-        """Return the first plan of a leader that leaves room for `token_count` cache entries."""
+        """Return the first plan of a leader that leaves space for `token_count` cache entries."""
         is_usable = np.ones(len(self.workers), np.bool_)
         snapshot = Snapshot(self._view, model, self._standby_mode, is_usable, token_count)
         target = Target(self._parameters)

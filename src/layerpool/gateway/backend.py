@@ -57,7 +57,7 @@ class PoolBackend(Protocol):
     def get_local_ledger(self) -> LedgerService | None:
         """Return the ledger while it runs on this coordinator."""
 
-    async def wait_for_silent_workers(self) -> None:
+    async def wait_for_unresponsive_workers(self) -> None:
         """Call this before `select_pipeline`, so that a brief freeze causes no refusal."""
 
     def select_pipeline(self, prompt_token_count: int = 0) -> int:

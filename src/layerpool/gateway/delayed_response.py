@@ -19,9 +19,9 @@ from layerpool.environment import get_time_s
 from layerpool.gateway.http import PROXY_RETRY_HEADER
 from layerpool.gateway.lazy_json import encode_pieces, split_json
 
-MAX_SILENCE_S = 240.0  # Node's fetch waits 300 s for the headers
-MIN_SILENCE_S = 0.05
-UNKNOWN_TIMEOUT_SILENCE_S = 1.0  # Node's package sends no header for its constructor's `timeout`
+MAX_IDLE_S = 240.0  # Node's fetch waits 300 s for the headers
+MIN_IDLE_S = 0.05
+UNKNOWN_TIMEOUT_IDLE_S = 1.0  # Node's package sends no header for its constructor's `timeout`
 MAX_WHITESPACE_INTERVAL_S = 15.0
 MAX_WRITE_BYTES = 2**16  # each write has its own timeout
 
@@ -94,11 +94,11 @@ async def _wait_with_keep_alive(
 ) -> T:
     task = asyncio.create_task(work)
     try:
-        if (silence_s := _get_max_silence_s(request)) is not None:
-            due_s = request.setdefault(_WHITESPACE_DUE_S, get_time_s() + silence_s)
+        if (idle_s := _get_max_idle_s(request)) is not None:
+            due_s = request.setdefault(_WHITESPACE_DUE_S, get_time_s() + idle_s)
             while not (await asyncio.wait([task], timeout=max(due_s - get_time_s(), 0)))[0]:
                 await send_keep_alive()
-                due_s = get_time_s() + min(silence_s, MAX_WHITESPACE_INTERVAL_S)
+                due_s = get_time_s() + min(idle_s, MAX_WHITESPACE_INTERVAL_S)
                 request[_WHITESPACE_DUE_S] = due_s
         return await task
     finally:
@@ -152,13 +152,13 @@ async def _write_data(request: web.Request, data: bytes) -> None:
         raise ConnectionAbortedError(f"the client has read nothing for {timeout_s:g} s") from None
 
 
-def _get_max_silence_s(request: web.Request) -> float | None:
+def _get_max_idle_s(request: web.Request) -> float | None:
     for name in _TIMEOUT_HEADERS:
         with contextlib.suppress(KeyError, ValueError):
-            return max(MIN_SILENCE_S, min(MAX_SILENCE_S, float(request.headers[name]) / 2))
+            return max(MIN_IDLE_S, min(MAX_IDLE_S, float(request.headers[name]) / 2))
     # The proxy can repeat a request after a coordinator's failure only before its status.
     is_first_attempt = request.headers.get(_RETRY_COUNT_HEADER, "0") == "0"
     needs_failover = is_first_attempt and PROXY_RETRY_HEADER in request.headers
     if request.headers.get(_SDK_HEADER) == "js" and not needs_failover:
-        return UNKNOWN_TIMEOUT_SILENCE_S
-    return MAX_SILENCE_S if _SDK_HEADER in request.headers else None
+        return UNKNOWN_TIMEOUT_IDLE_S
+    return MAX_IDLE_S if _SDK_HEADER in request.headers else None

@@ -76,8 +76,8 @@ class EventStreams:
             if self._is_isolated():
                 continue  # the silence sends a reconnecting client to another coordinator
             due_s = get_time_s() - KEEP_ALIVE_INTERVAL_S
-            silent = [item for item in self._connections if item.last_write_s <= due_s]
-            for index, connection in enumerate(silent, 1):
+            idle_connections = [item for item in self._connections if item.last_write_s <= due_s]
+            for index, connection in enumerate(idle_connections, 1):
                 if connection in self._connections and not connection.transport.is_closing():
                     await self._send_keep_alive(connection)
                 if index % CHECK_BATCH_SIZE == 0:

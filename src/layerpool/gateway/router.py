@@ -138,7 +138,7 @@ class Router:
         is_current = leader and get_time_s() - leader.reported_s < UNREACHABLE_LEADER_TIMEOUT_S
         return leader.load.state if leader and is_current else None
 
-    def list_silent_pipelines(self) -> set[int]:
+    def list_unresponsive_pipelines(self) -> set[int]:
         """Return those whose leader has missed several reports, so that a failover may follow."""
         oldest_s = get_time_s() - OUTDATED_REPORT_S
         return {

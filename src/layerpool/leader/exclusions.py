@@ -7,7 +7,7 @@ import random
 from collections import deque
 from collections.abc import Callable, Collection
 
-from layerpool.leader.detours import DetourPolicy, OwnerSearch
+from layerpool.leader.fallback_routes import FallbackRoutePolicy, OwnerSearch
 from layerpool.leader.members import MAX_PAUSE_S, Exclusion, FailureRecord, Member, MemberTable
 from layerpool.leader.peer_tests import ConnectivityFault, PeerTest
 from layerpool.leader.stalls import is_in_transit
@@ -33,7 +33,7 @@ class ExclusionPolicy:
         send_to_worker: Callable[[str, Message], None],
         find_owners: OwnerSearch,
     ) -> None:
-        self._detours = DetourPolicy(members, find_owners, self._start_link_test)
+        self._fallback_routes = FallbackRoutePolicy(members, find_owners, self._start_link_test)
         self._members = members
         self._send_to_worker = send_to_worker
         self._generator = random.Random(0)  # spreads the tests; it need not be unpredictable
@@ -54,14 +54,16 @@ class ExclusionPolicy:
 
     def record_result(self, source: str, result: PeerTestResult) -> None:
         tests = (self._stall_test, self._background_test, *self._return_tests.values())
-        for test in filter(None, (*tests, self._repair_test, self._copy_test, self._detours.test)):
+        for test in filter(
+            None, (*tests, self._repair_test, self._copy_test, self._fallback_routes.test)
+        ):
             test.record_result(source, result)
 
     def update_tests(self, now_s: float, healthy: dict[str, Member]) -> None:
         self._update_return_tests(now_s, healthy)
         self._update_background_test(now_s, healthy)
         self._update_repair_test(now_s, healthy)
-        self._detours.update_detour(now_s)
+        self._fallback_routes.update_route(now_s)
 
     def update_copy_test(self, now_s: float, links: Collection[Link]) -> None:
         """Test the `links` of copies that do not advance. No stall reveals that those are cut."""
@@ -71,7 +73,7 @@ class ExclusionPolicy:
             self._copy_test, self._next_copy_test_s = None, now_s + BACKGROUND_TEST_INTERVAL_S
             if test.has_full_link():
                 return
-            self._detours.record_test(now_s, test)
+            self._fallback_routes.record_test(now_s, test)
             results = test.describe_links(members.connected)
             members.cut_links.update((link, error) for link, error in results.items() if error)
         elif test is None and links and now_s >= self._next_copy_test_s:
@@ -90,7 +92,7 @@ class ExclusionPolicy:
             return self._handle_unexplained_stall(now_s, suspects)
         elif not (test and test.subjects == suspects and test.has_valid_subjects(connected)):
             self._stall_test = None  # a silent suspect is left to the heartbeat timeout
-            if all(healthy[name].last_silence_s < now_s for name in suspects):
+            if all(healthy[name].last_overdue_s < now_s for name in suspects):
                 subjects = [healthy[name] for name in suspects]
                 self._stall_test = self._start_test(now_s, STALL_TEST_TIMEOUT_S, subjects, healthy)
         elif test.has_expired(now_s):
@@ -101,8 +103,8 @@ class ExclusionPolicy:
             if faults := test.find_faults(connected):
                 for fault in faults:
                     self._exclude_isolated_node(now_s, fault)
-                self._detours.record_test(now_s, test)
-                self._detours.update_detour(now_s)
+                self._fallback_routes.record_test(now_s, test)
+                self._fallback_routes.update_route(now_s)
                 return faults[0].explanation
             is_congested = test.get_failed_pairs(connected) or is_in_transit(suspects, healthy)
             if not is_congested:  # otherwise the next tick tests again
@@ -129,7 +131,7 @@ class ExclusionPolicy:
         """Test each node whose exclusion has lasted long enough, until it passes."""
         previous_tests, self._return_tests = self._return_tests, {}
         for member, record in self._members.list_excluded_members():
-            is_absent = member.last_silence_s >= now_s or member.sleep_s > MAX_PAUSE_S
+            is_absent = member.last_overdue_s >= now_s or member.sleep_s > MAX_PAUSE_S
             if now_s < record.exclusion_end_s or is_absent:
                 continue
             test = previous_tests.get(member.name)
@@ -140,7 +142,7 @@ class ExclusionPolicy:
             if not test.is_finished(now_s):
                 self._return_tests[member.name] = test
                 continue
-            self._detours.record_test(now_s, test)
+            self._fallback_routes.record_test(now_s, test)
             if fault := self._find_remaining_fault(test, record):
                 self._exclude_isolated_node(now_s, fault, is_new_failure=False)
             else:
@@ -164,7 +166,7 @@ class ExclusionPolicy:
             elif test.has_full_link():
                 return  # a later sample finds it again if it is isolated
             elif (fault := test.find_subject_fault(healthy)) and fault.failed_share > 0.5:
-                self._detours.record_test(now_s, test)
+                self._fallback_routes.record_test(now_s, test)
                 self._handle_background_fault(now_s, fault, healthy)
         elif test is None and self._suspects:
             if suspect := healthy.get(self._suspects.popleft()):
@@ -199,7 +201,7 @@ class ExclusionPolicy:
     def _update_repair_test(self, now_s: float, healthy: dict[str, Member]) -> None:
         links = [link for link in self._members.cut_links if link <= healthy.keys()]
         if self._repair_test and self._repair_test.is_finished(now_s):
-            self._detours.record_test(now_s, self._repair_test)
+            self._fallback_routes.record_test(now_s, self._repair_test)
             self._repair_test = None
         elif self._repair_test is None and links and now_s >= self._next_repair_test_s:
             self._next_repair_test_s = now_s + BACKGROUND_TEST_INTERVAL_S

@@ -29,7 +29,7 @@ FAILURE_RETENTION_S = 60.0
 MAX_SUSPECT_DURATION_S = 90.0
 """A worker that stays silent for this long is unreachable, whatever its host does."""
 
-DETOUR_ADMISSION_S = 0.5
+FALLBACK_ADMISSION_S = 0.5
 """Requests are admitted for this long while an order of stages around a cut link is tested."""
 
 FROZEN_JOB_DURATION_S = 0.6  # the rest of a prompt chunk that a freeze has interrupted
@@ -72,7 +72,7 @@ class Member:
     address: Address
     report: WorkerReport
     last_report_s: float
-    last_silence_s: float = -math.inf  # when a heartbeat was last overdue
+    last_overdue_s: float = -math.inf  # when a heartbeat was last overdue
     last_output_s: float = -math.inf  # when another member last reported a microbatch from it
     last_full_link_s: float = -math.inf  # when it last reported that
     has_frozen: bool = False  # by its own clock, since the last update of the table
@@ -173,7 +173,7 @@ class MemberTable:
         self.drained_names: Collection[str] = ()  # by an administrator
         self.token_gap_s = 0.0
         self.cut_links: dict[Link, str] = {}  # with explanations; both ends stay in service
-        self.detour_start_s = -math.inf  # of the last shortage for which a detour was tested
+        self.fallback_start_s = -math.inf  # of the last shortage with a tested fallback route
         self._failure_timeout_s = failure_timeout_s
         self._can_hold_model = can_hold_model
         self._get_pinned_layers = get_pinned_layers
@@ -230,16 +230,16 @@ class MemberTable:
         """
         for member in self.connected.values():
             member.last_report_s += duration_s
-            member.last_silence_s = now_s
+            member.last_overdue_s = now_s
 
     def update_healthy_members(self, now_s: float) -> dict[str, Member]:
         """Return the members that may own layers."""
         members = [member for _, member in sorted(self.connected.items())]
         for member in members:
             if now_s - member.last_report_s > self._get_timeout_s(member) / 2:
-                member.last_silence_s = now_s
+                member.last_overdue_s = now_s
         for member in members:
-            if member.last_silence_s == now_s and not member.has_timed_out:
+            if member.last_overdue_s == now_s and not member.has_timed_out:
                 self._check_timeout(now_s, member)
             if member.has_frozen:
                 self._record_freeze(now_s, member)
@@ -269,7 +269,7 @@ class MemberTable:
 
     def _check_timeout(self, now_s: float, member: Member) -> None:
         timeout_s = self._get_timeout_s(member)
-        others = [other for other in self.connected.values() if other.last_silence_s < now_s]
+        others = [other for other in self.connected.values() if other.last_overdue_s < now_s]
         healthy = filter(self.is_healthy, others)
         # If no failover is possible, waiting saves nothing, and delays the refusal of requests.
         if not self._count_failures(now_s, member.name) and self.can_hold_model(healthy):
@@ -295,10 +295,10 @@ class MemberTable:
 
     def _record_interruption(self, now_s: float, member: Member, description: str) -> None:
         others = [other for other in self.connected.values() if other is not member]
-        silent_count = sum(
-            now_s - other.last_silence_s < self._failure_timeout_s for other in others
+        overdue_count = sum(
+            now_s - other.last_overdue_s < self._failure_timeout_s for other in others
         )
-        if 2 * silent_count > len(others):
+        if 2 * overdue_count > len(others):
             return  # the leader's own machine or link is the likely cause
         record = self.records.get(member.name)
         if record and record.exclusion is not Exclusion.NONE:
@@ -393,8 +393,8 @@ class MemberTable:
     def is_isolated(self, name: str) -> bool:
         return name in self.records and self.records[name].exclusion is Exclusion.ISOLATED
 
-    def is_detour_expected(self, now_s: float) -> bool:
-        return now_s - self.detour_start_s < DETOUR_ADMISSION_S
+    def is_fallback_route_expected(self, now_s: float) -> bool:
+        return now_s - self.fallback_start_s < FALLBACK_ADMISSION_S
 
     # Eligibility.
 

@@ -136,7 +136,7 @@ class PeerTest:
         A node that froze or disconnected meanwhile says nothing about its peers.
         """
         member = self._members[name]
-        return connected.get(name) is member and member.last_silence_s < self._start_s
+        return connected.get(name) is member and member.last_overdue_s < self._start_s
 
     def _get_valid_pairs(self, connected: dict[str, Member]) -> list[Pair]:
         valid_names = {name for name in self._members if self._is_valid(name, connected)}

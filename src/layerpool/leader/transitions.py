@@ -176,7 +176,7 @@ class PlanTransitions:
         term.capacity.record_decision(decision)
         is_costly = not decision.fits or (is_recovering and decision.loses_cache)
         is_void = is_costly and term.members.end_avoidable_exclusions(now_s)
-        self.has_enough_memory = decision.fits or term.members.is_detour_expected(now_s)
+        self.has_enough_memory = decision.fits or term.members.is_fallback_route_expected(now_s)
         if is_void:
             candidates = term.members.list_candidate_owners()
             self.has_enough_memory |= term.members.can_hold_model(candidates)

@@ -63,13 +63,13 @@ class ViewTable:
             count - recent_count for count in cache.count_expected_entries(needs_recovery)
         ]
         link_rates = self._round_link_rates(healthy | stopped)
-        vacated_layers = {
+        evacuated_layers = {
             layer
             for layer, owner in get_owners(self._epochs.stages).items()
             if owner in self.leaving_nodes and expected_counts[layer] > 0 and not needs_recovery
         }
         self.nodes = {
-            name: self._create_view(member, expected_counts, link_rates[name], vacated_layers)
+            name: self._create_view(member, expected_counts, link_rates[name], evacuated_layers)
             for name, member in healthy.items()
         }
         for name in dict.fromkeys(member.name for member in cache.holders.values()):
@@ -177,11 +177,15 @@ class ViewTable:
         )
 
     def _create_view(
-        self, member: Member, expected_counts: list[int], link_rate: float, vacated_layers: set[int]
+        self,
+        member: Member,
+        expected_counts: list[int],
+        link_rate: float,
+        evacuated_layers: set[int],
     ) -> NodeView:
         """Return the planner's view of `member`.
 
-        An empty copy of `vacated_layers` is cold at any backlog, since its link may be cut.
+        An empty copy of `evacuated_layers` is cold at any backlog, since its link may be cut.
         """
         report, evicted_caches = member.report, member.evicted_caches
         switch = self.switch_map.get_switch(member.name, report.switch)
@@ -195,7 +199,7 @@ class ViewTable:
             cache_backlogs={
                 layer: max(expected_counts[layer] - count * member.has_valid_cache, 0)
                 for layer, count in report.cached_token_counts.items()
-                if (count or layer not in vacated_layers) and layer not in evicted_caches
+                if (count or layer not in evacuated_layers) and layer not in evicted_caches
             },
             received_weight_bytes={
                 transfer.layer: transfer.completed_bytes

@@ -18,7 +18,7 @@ NOMINAL_SPEED_RATIO = 0.2
 
 class Margins(NamedTuple):
     speed_share: float  # of the pipeline's speed, that all spared members together may have
-    cache_ratio: float  # copies of the desired cache that the other members must have room for
+    cache_ratio: float  # copies of the desired cache that the other members must have space for
 
 
 LEAVING_MARGINS = Margins(speed_share=0.1, cache_ratio=2.5)  # P5 allows a loss of 20% in all

@@ -100,7 +100,7 @@ class Accounts:
     def charge_request(self, request: Request) -> Page:
         """Bring the key's usage up to date with `request`. Commit the result with its state."""
         state, is_new_day = request.state, request.state.charged_day_index != self.day_index
-        # A refund to a past day waits for the reservation's end: today may have no room for it.
+        # A refund to a past day waits for the reservation's end: today may have no capacity for it.
         is_deferred = is_new_day and state.reserved_count > state.token_count
         is_refundable = state.charged_day_index in self.days and not is_deferred
         minimum = state.settled_usage if is_refundable else state.charged_usage

@@ -110,7 +110,7 @@ class RequestLedger:
     def check_admission(self, admit: Admit) -> Failure | None:
         """Return the refusal of `admit`, or None if the key's limits allow it.
 
-        A repeated admission needs room only for the choices that are not stored.
+        A repeated admission needs capacity only for the choices that are not stored.
         """
         choices = [
             choice
@@ -320,7 +320,7 @@ class RequestLedger:
     def _confirm_id(self, request: Request) -> None:
         """Record that the request's id is no longer pending.
 
-        A closed background request starts if its key has room for all of it, or fails.
+        A closed background request starts if its key has capacity for all of it, or fails.
         """
         request.update_state(is_id_pending=False)
         state = request.state

@@ -210,9 +210,12 @@ class CostModel:
         shares = np.maximum(1 - decode_s / longest_s, MIN_PROMPT_LATENCY_SHARE)
         token_s = (work[1] * self.prompt_token_s / shares + hop_s[1]).sum(axis=0)
         totals_s += parameters.first_token_weight * parameters.prompt_chunk_tokens * token_s
-        prices = (parameters.decode_stage_price, parameters.prompt_stage_price * has_prompt_route)
-        totals_s *= 1 + np.dot(prices, stage_counts.sum(axis=1))
-        totals_s += parameters.uplink_price * (uplink_s.max(axis=0) ** 2).sum(axis=0) / longest_s
+        penalties = (
+            parameters.decode_stage_penalty,
+            parameters.prompt_stage_penalty * has_prompt_route,
+        )
+        totals_s *= 1 + np.dot(penalties, stage_counts.sum(axis=1))
+        totals_s += parameters.uplink_penalty * (uplink_s.max(axis=0) ** 2).sum(axis=0) / longest_s
 
         return Prediction(
             totals_s,

@@ -18,16 +18,18 @@ ENROLLMENT_INTERVAL_S = 5.0  # after a revision of the first plan, its standbys 
 def select_cutover(target: Target, step: Routes) -> Routes:
     """Return the target if it is ready, `step` if it gains enough, or an empty plan."""
     snapshot, running, plan = target.snapshot, target.snapshot.view.routes, target.plan
-    is_vacating = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
+    is_evacuating = snapshot.is_usable[plan].all() and not snapshot.is_usable[snapshot.plan].all()
 
     def can_cut_over(routes: Routes) -> bool:
         owners = snapshot.model.encode_routes(routes)
         count = (
-            snapshot.vacating_capacity if snapshot.is_vacating(owners) else snapshot.min_capacity
+            snapshot.evacuation_capacity
+            if snapshot.is_evacuating(owners)
+            else snapshot.min_capacity
         )
         return snapshot.is_ready(owners) and snapshot.count_capacity(owners) >= count
 
-    if is_vacating and can_cut_over(target.routes) and not target.is_outdated:
+    if is_evacuating and can_cut_over(target.routes) and not target.is_outdated:
         return target.routes  # the target frees every leaving node, whatever its score
     scorer = create_step_scorer(target)
     running_score = scorer.score_routes(running)

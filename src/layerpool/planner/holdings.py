@@ -231,7 +231,7 @@ def fit_claims(snapshot: Snapshot, claims: Iterable[Claim]) -> Holdings:
         used_count, snapshot.view.demand.imminent_token_count, manifest.min_context_tokens
     )
     headroom_bytes = max(token_count - used_count, 0) * manifest.cache_bytes_per_token
-    # Until a preemption, the cache in use may exceed what any plan has room for.
+    # Until a preemption, the cache in use may exceed what any plan has space for.
     excess_count = max(snapshot.view.demand.used_token_count - token_count, 0)
     token_count += excess_count * (not snapshot.view.needs_recovery)
     held_masks = np.zeros((3, *snapshot.is_loaded.shape), np.bool_)  # weights, cache, urgency

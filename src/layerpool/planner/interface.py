@@ -67,7 +67,7 @@ class CacheDemand:
     desired_token_count: int = 0  # with headroom and queued requests
     growth_token_count: int = 0  # that the admitted streams may add to the cache
     expected_growth_token_count: int = 0  # less, if recent streams ended before `max_tokens`
-    imminent_growth_token_count: int = 0  # the part of that which every plan needs room for
+    imminent_growth_token_count: int = 0  # the part of that which every plan needs space for
     max_waiting_token_count: int = 0  # the cache that the longest waiting request needs
     running_count: int = 0
     context_token_count: int = 0  # of the running streams; each counts the blocks that they share

@@ -17,7 +17,7 @@ from layerpool.protocol.plans import Holding
 def get_holding_bytes(manifest: ModelManifest, holding: Holding, token_count: int) -> int:
     """Return the memory of `holding` with a cache of `token_count` tokens.
 
-    Weights without the cache leave room for the prompts in progress.
+    Weights without the cache leave space for the prompts in progress.
     """
     if not holding.has_cache:
         token_count = min(token_count, manifest.max_prompt_cache_tokens)
@@ -93,7 +93,7 @@ def find_retained_owners(
 class UsableNodes(NamedTuple):
     names: list[str]  # that may own layers
     fits: bool  # whether they can hold the model
-    vacated_capacity: int | None = None  # entries per layer without the owners that can leave
+    evacuated_capacity: int | None = None  # entries per layer without the owners that can leave
 
 
 def select_usable_nodes(manifest: ModelManifest, view: PipelineView) -> UsableNodes:

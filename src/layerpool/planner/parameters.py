@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class PlannerParameters:
-    """Prices and gains are differences of the throughput's logarithm: 0.01 is about 1%."""
+    """Penalties and gains are differences of the throughput's logarithm: 0.01 is about 1%."""
 
     # The throughput of a plan.
     hop_overhead_s: float = 0.001  # latency that a decode stage adds besides its bytes
@@ -20,32 +20,32 @@ class PlannerParameters:
     queued_prompt_count: float = 3  # streams that wait for a saturated prompt route
     first_token_weight: float = 0.003  # of a second before the first token, against the token gap
     collision_ratio: float = 0.5  # weight of the waits between several decode stages of one node
-    decode_stage_price: float = 0.0035  # since copies and jitter lengthen each hop
-    prompt_stage_price: float = 0.001  # since each stage costs CPU time
+    decode_stage_penalty: float = 0.0035  # since copies and jitter lengthen each hop
+    prompt_stage_penalty: float = 0.001  # since each stage costs CPU time
     link_share: float = 0.7  # of a link's measured rate that traffic can use
-    uplink_price: float = 0.05  # of an uplink's squared load, since copies and failovers need it
+    uplink_penalty: float = 0.05  # of an uplink's squared load, since copies and failovers need it
 
     # The cost of reaching a plan.
     horizon_s: float = 50.0  # the time of transfers that halves a plan's gain
     slowdown_horizon_s: float = 20.0  # the same while a node with a throttle or full port decodes
-    transition_horizon_s: float = 100.0  # the same while a node is vacated, or during a replay
+    transition_horizon_s: float = 100.0  # the same while a node is evacuated, or during a replay
     recovery_horizon_s: float = 3.0  # the same while all streams wait
-    copy_price_per_s: float = 1e-4  # of one second of one node's link
-    delay_price: float = 0.002  # of the logarithm of that time, whatever the gain
-    move_price: float = 1e-4  # of a new owner for one layer
-    impaired_move_price: float = 0.01  # the same for a decode owner with a throttle or a full port
+    copy_penalty_per_s: float = 1e-4  # of one second of one node's link
+    delay_penalty: float = 0.002  # of the logarithm of that time, whatever the gain
+    move_penalty: float = 1e-4  # of a new owner for one layer
+    impaired_move_penalty: float = 0.01  # the same for a decode owner with a throttle or full port
     started_move_credit: float = 0.003  # for a transfer in progress, which a target thus keeps
-    lag_price_per_s: float = 0.1  # of a transfer that all streams wait for
-    exposure_price: float = 0.04  # of a layer whose second copy has no memory
+    lag_penalty_per_s: float = 0.1  # of a transfer that all streams wait for
+    exposure_penalty: float = 0.04  # of a layer whose second copy has no memory
     max_exposure_count: float = 3.0  # of such layers; more are taken as a lack of memory
     failover_layer_count: float = 3.0  # whose weights each node should have free memory for
-    relocation_price: float = 0.003  # of a layer's worth of memory that must be freed first
-    copy_relocation_price: float = 0.01  # the same if second copies use that memory
-    shift_price: float = 0.002  # of a layer that fits only once its node's other layers have moved
-    leaving_price: float = 0.05  # of a layer on a leaving node
-    leaving_wait_price_per_s: float = 0.003  # of that layer's transfers, at the node's timeout
-    slow_port_price: float = 0.06  # of one behind a full port, where its copies soon fall behind
-    shortage_price: float = 2.0  # of the cache's share that memory has no room for
+    relocation_penalty: float = 0.003  # of a layer's worth of memory that must be freed first
+    copy_relocation_penalty: float = 0.01  # the same if second copies use that memory
+    shift_penalty: float = 0.002  # of a layer that fits only after its node's other layers move
+    leaving_penalty: float = 0.05  # of a layer on a leaving node
+    leaving_wait_penalty_per_s: float = 0.003  # of that layer's transfers, at the node's timeout
+    slow_port_penalty: float = 0.06  # of one behind a full port, where its copies soon fall behind
+    shortage_penalty: float = 2.0  # of the cache's share that does not fit in memory
 
     # Cutovers.
     min_gain: float = 0.008  # below which the plan stays
@@ -69,7 +69,7 @@ class PlannerParameters:
     standby_latency_cost: float = 10.0  # of a layer's time there, per time of the whole route
     standby_read_s: float = 9.0  # of a failover's disk reads on one node, for a cost of 1
     standby_copy_cost_per_s: float = 0.04  # of the transfers that create the standby
-    standby_room_cost: float = 0.4  # of a layer whose weights would not fit in the failover
+    standby_shortage_cost: float = 0.4  # of a layer whose weights would not fit in the failover
     standby_change_cost: float = 0.4  # of another node than the one that was selected before
     spare_weight_distance: int = 2  # spare memory holds the weights this near to a stage
 

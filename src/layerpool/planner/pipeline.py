@@ -41,7 +41,7 @@ MAX_PROBE_BIAS = 2.0  # of a throttled node's probed speed over its speed under 
 MAX_OVERHEAD_RATIO = 0.4  # of a throttled node's CPU quota, for its traffic
 REPLAY_SKIP_FACTOR = 12.0  # by which the layers past the last lost one have fewer prompt tokens
 MIN_REPLAY_RATIO = 0.05  # of the cache; the usual plans return while the rest is replayed
-MAX_IDLE_COPY_S = 3.0  # after which the links of a vacating plan's copies are tested
+MAX_IDLE_COPY_S = 3.0  # after which the links of an evacuating plan's copies are tested
 EXCHANGE_REASON = "Desktops with full memory exchanged layers"
 
 
@@ -79,7 +79,7 @@ class PipelinePlanner:
         self._slowest_layer_s: dict[str, float] = {}  # of each degraded node, in this slowdown
         self._snapshot: Snapshot | None = None
         self._decision = Decision(fits=False, holdings={})
-        self._vacated_capacity: int | None = None
+        self._evacuated_capacity: int | None = None
         self._relay_names: list[str] = []  # leaving nodes that alone connect the others
         self._drained_layers: Mapping[str, frozenset[int]] = {}
         self._replay_end_layer = 0  # while the running plan replays the layers below it
@@ -146,8 +146,8 @@ class PipelinePlanner:
         """Return whether a pending move may raise the cache's capacity."""
         if self._snapshot is None:
             return True  # requests wait for nodes to return
-        is_vacating = self._target.mode is Mode.VACATING and self.is_moving()
-        return is_vacating or (
+        is_evacuating = self._target.mode is Mode.EVACUATING and self.is_moving()
+        return is_evacuating or (
             self._snapshot.is_plan_undersized and self._snapshot.view.has_weight_source
         )
 
@@ -178,8 +178,8 @@ class PipelinePlanner:
     def has_idle_copies(self) -> bool:
         """Return whether layers must leave a node, and no transfer advances."""
         target = self._target
-        is_vacating = self._snapshot is not None and target.mode is Mode.VACATING
-        return is_vacating and target.idle_s > MAX_IDLE_COPY_S
+        is_evacuating = self._snapshot is not None and target.mode is Mode.EVACUATING
+        return is_evacuating and target.idle_s > MAX_IDLE_COPY_S
 
     def get_drain_obstacle(self, node: str) -> DrainObstacle | None:
         """Return why a leaving node keeps layers that the others have memory for."""
@@ -329,14 +329,14 @@ class PipelinePlanner:
     def _update_snapshot(self, now_s: float, view: PipelineView, event: str) -> None:
         """Set `_snapshot` to None if the nodes cannot hold the model."""
         self.evaluated_at_s, manifest = now_s, self._manifest
-        usable_nodes, fits, self._vacated_capacity = select_usable_nodes(manifest, view)
+        usable_nodes, fits, self._evacuated_capacity = select_usable_nodes(manifest, view)
         if not fits:
             self._snapshot = None
             return
         cut_links = frozenset(link for link in self.cut_links if link <= view.nodes.keys())
         self._relay_names = self._select_relays(view, usable_nodes, cut_links)
         if self._relay_names:
-            usable_nodes, self._vacated_capacity = sorted(usable_nodes + self._relay_names), None
+            usable_nodes, self._evacuated_capacity = sorted(usable_nodes + self._relay_names), None
         if event:
             self._cause, self._event_at_s = event, now_s
         # A throttled node probes faster without layers than it runs with their traffic.
@@ -415,7 +415,7 @@ class PipelinePlanner:
             return Decision(True, holdings, loses_cache=bool(snapshot.lost_end_layer))
         self._replay_end_layer = snapshot.lost_end_layer or self._replay_end_layer
         plan = snapshot.model.encode_routes(cutover)
-        if target.mode is Mode.VACATING:
+        if target.mode is Mode.EVACUATING:
             self._floor.record_cutover(now_s, snapshot, plan)
         loses_cache = not snapshot.is_ready(plan)
         reason = self._describe_cutover(now_s, snapshot)
@@ -423,7 +423,7 @@ class PipelinePlanner:
 
     def _limit_admission(self, decision: Decision) -> Decision:
         """Hold back the requests that would take the memory of a pending move."""
-        target, snapshot, limit = self._target, self._target.snapshot, self._vacated_capacity
+        target, snapshot, limit = self._target, self._target.snapshot, self._evacuated_capacity
         target.record_holdings(decision.holdings, has_cutover=bool(decision.stages))
         if target.is_deadlocked:
             return replace(
@@ -442,7 +442,7 @@ class PipelinePlanner:
         if view.needs_recovery:
             lost_nodes = sorted(view.routes.get_layers().keys() - view.nodes.keys())
             return f"Lost {', '.join(lost_nodes)}" if lost_nodes else "Resumed"
-        if self._target.mode is Mode.VACATING:
+        if self._target.mode is Mode.EVACUATING:
             is_leaving = (
                 snapshot.get_owner_masks(snapshot.plan).any(axis=(0, 2)) & ~snapshot.is_usable
             )

@@ -22,9 +22,9 @@ from layerpool.planner.search import Candidate, search_plan
 from layerpool.planner.starts import (
     apply_ready_moves,
     create_balanced_plans,
+    evacuate_slow_nodes,
     repair_plan,
     spread_prompt_layers,
-    vacate_slow_nodes,
 )
 from layerpool.planner.target import Mode, Target
 
@@ -111,7 +111,7 @@ class Replanner:
     def _run_searches(self) -> Generator[None, None, None]:
         target = self._target
         self._search_count += 1
-        if target.mode in (Mode.BALANCING, Mode.VACATING) and target.is_outdated:
+        if target.mode in (Mode.BALANCING, Mode.EVACUATING) and target.is_outdated:
             if target.snapshot.has_impaired_owner:
                 yield from self._search_step(QUICK_STEP_FACTOR)
             yield from self._search_step(FIRST_STEP_FACTOR)
@@ -130,7 +130,7 @@ class Replanner:
         snapshot, scorer = self._target.snapshot, create_step_scorer(self._target)
         ready_plan = apply_ready_moves(snapshot, self._target.plan)
         starts = [snapshot.plan, ready_plan, np.array([ready_plan[0], snapshot.plan[1]])]
-        starts.append(vacate_slow_nodes(snapshot))
+        starts.append(evacuate_slow_nodes(snapshot))
         self.step = (yield from self._search_routes(scorer, starts, step_factor)).routes
         yield
 

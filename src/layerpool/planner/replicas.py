@@ -14,7 +14,8 @@ from layerpool.planner.memory import can_serve
 from layerpool.planner.snapshot import Snapshot
 
 UNSUITABLE_COST = 200.0
-"""Of a standby in its owner's failure domain, or without room to take over: 127 s of disk reads."""
+"""Of a standby in its owner's failure domain, or without memory to take over:
+127 s of disk reads."""
 NEW_COPY_COST = 2.0  # above that of any suitable copy that exists
 MAX_TAKEOVER_SHARE = 1.2  # of the cycle that is left without the owner, for one standby's work
 OVERLOAD_COST = (
@@ -70,7 +71,7 @@ def create_standby_masks(snapshot: Snapshot, standbys: Standbys) -> list[BoolArr
 def place_replicas(
     snapshot: Snapshot, target: Routes, previous: Standbys
 ) -> Generator[None, None, Standbys]:
-    """Give every layer a second copy where memory has room, before any layer gets a third."""
+    """Give every layer a second copy where memory has space, before any layer gets a third."""
     if snapshot.standby_mode == "off":
         return []
     placer = _Placer(snapshot, target, previous)
@@ -86,7 +87,7 @@ def place_replicas(
     return standbys
 
 
-class _Room(NamedTuple):
+class _Candidates(NamedTuple):
     """By node, for one more copy of a layer. Shares are those of a link's time with that copy."""
 
     is_allowed: BoolArray
@@ -109,7 +110,7 @@ class _Placer:
         self._is_standby_node = find_standby_nodes(snapshot)
 
         # Running layers keep their memory until the cutover. Prompt layers can leave before it,
-        # which makes room for existing copies, but not for new ones.
+        # which frees space for existing copies, but not for new ones.
         self._has_weights = is_decode | is_prompt | was_decode
         has_cache = is_decode | was_decode
         sizes = snapshot.get_replica_bytes(self._has_weights, has_cache)
@@ -131,7 +132,7 @@ class _Placer:
         self._reserved_bytes = self._copy_bytes * (
             is_reserved | (self._is_kept > self._is_existing)
         )
-        # A recovery needs no room for the cache's reserve.
+        # A recovery needs no space for the cache's reserve.
         used_count = snapshot.view.demand.imminent_token_count or snapshot.token_count
         decode_bytes = snapshot.weight_bytes + used_count * model.manifest.cache_bytes_per_token
         self._takeover_counts = (snapshot.memory_bytes - is_decode @ decode_bytes) // np.median(
@@ -208,14 +209,14 @@ class _Placer:
             self._free_bytes -= is_unloaded @ self._snapshot.weight_bytes
 
     def place_copy(self, layer: int, rank: int) -> int | None:
-        """Return the node of a further copy of `layer`, or None if no node has room."""
+        """Return the node of a further copy of `layer`, or None if no node has space."""
         snapshot, model = self._snapshot, self._snapshot.model
         owner, prompt_owner = self._owners[layer], self._prompt_owners[layer]
         self._reserved_bytes[:, layer] = 0.0
-        room = self._find_room(layer, rank, self._reserved_bytes)
+        candidates = self._find_candidates(layer, rank, self._reserved_bytes)
         if not rank:
-            room = self._extend_room(layer, room)
-        is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares = room
+            candidates = self._extend_candidates(layer, candidates)
+        is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares = candidates
         if not is_allowed.any():
             return None
         is_new = self._is_new[:, layer]
@@ -237,7 +238,7 @@ class _Placer:
             read_counts = self._read_counts.copy()
             read_counts[owner] += ~self._has_weights[:, layer]
             excess_counts = read_counts.max(axis=0) - free_bytes // snapshot.weight_bytes[layer]
-            costs += np.clip(model.parameters.standby_room_cost * excess_counts, 0, 1.2)
+            costs += np.clip(model.parameters.standby_shortage_cost * excess_counts, 0, 1.2)
         node = int(np.where(is_allowed, costs, np.inf).argmin())
 
         self._is_copy[node, layer] = True
@@ -255,7 +256,7 @@ class _Placer:
             self._uplink_shares[[0, 1], switches] += self._push_shares[switches]
         return node
 
-    def _find_room(self, layer: int, rank: int, reserved_bytes: FloatArray) -> _Room:
+    def _find_candidates(self, layer: int, rank: int, reserved_bytes: FloatArray) -> _Candidates:
         """Return which nodes can take a copy of `layer`, with their memory and link use.
 
         `reserved_bytes` are those of the copies that earlier layers have already.
@@ -288,29 +289,29 @@ class _Placer:
             shares = reserved_counts * self._entry_shares * (1 + model.load.prompt_ratio)
             is_allowed &= ~is_new | (incoming_shares + shares <= self._max_link_shares)
             is_allowed = self._exclude_throttled_decode_owners(layer, is_allowed)
-        return _Room(is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares)
+        return _Candidates(is_allowed, free_bytes, incoming_shares, prompt_shares, uplink_shares)
 
-    def _extend_room(self, layer: int, room: _Room) -> _Room:
-        """Displace early copies if no node has room, or none could read the weights in time."""
+    def _extend_candidates(self, layer: int, candidates: _Candidates) -> _Candidates:
+        """Displace early copies if no node has space, or none could read the weights in time."""
         is_timely = self._predict_read_s(layer) <= MAX_FAILOVER_READ_S
-        if not (room.is_allowed.any() and self._is_settled):
+        if not (candidates.is_allowed.any() and self._is_settled):
             is_timely[:] = True
-        if (room.is_allowed & is_timely).any():
-            return room
+        if (candidates.is_allowed & is_timely).any():
+            return candidates
         priorities, nodes = self.layers.argsort(), np.arange(len(is_timely))
         freed_bytes = self._reserved_bytes[:, self.layers].cumsum(axis=1)
         # By node: the highest priority among the copies that it would have to drop.
-        costs = (freed_bytes < np.maximum(-room.free_bytes, 1)[:, None]).sum(axis=1)
+        costs = (freed_bytes < np.maximum(-candidates.free_bytes, 1)[:, None]).sum(axis=1)
         reserved_bytes = self._reserved_bytes * (priorities > costs[:, None])
-        extended = self._find_room(layer, 0, reserved_bytes)
+        extended = self._find_candidates(layer, 0, reserved_bytes)
         is_candidate = extended.is_allowed & (
             costs <= priorities[layer] - MIN_DISPLACEMENT_DISTANCE
         )
         is_allowed = is_candidate & is_timely & self._can_take_over(layer)
-        if not (is_allowed.any() or room.is_allowed.any()):
+        if not (is_allowed.any() or candidates.is_allowed.any()):
             is_allowed = is_candidate
         if not is_allowed.any():
-            return room
+            return candidates
         node = np.where(is_allowed, costs, len(priorities)).argmin()
         self._reserved_bytes[node] = reserved_bytes[node]
         return extended._replace(is_allowed=nodes == node)
@@ -322,8 +323,8 @@ class _Placer:
         return times_s
 
     def _can_take_over(self, layer: int) -> BoolArray:
-        has_room: BoolArray = self._group_sizes[self._owners[layer]] < self._takeover_counts
-        return has_room & ~self._snapshot.is_port_too_slow
+        has_memory: BoolArray = self._group_sizes[self._owners[layer]] < self._takeover_counts
+        return has_memory & ~self._snapshot.is_port_too_slow
 
     def _predict_uplink_shares(self, owner: int) -> FloatArray:
         """Return by node the load of the busier uplink, with one more copy pushed to it."""

@@ -12,22 +12,24 @@ from layerpool.planner.interface import Routes
 from layerpool.planner.shifts import find_shifted_nodes
 from layerpool.planner.snapshot import WARM_BACKLOG_PER_SEQUENCE, Snapshot
 
-VIOLATION_PRICE = 1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
-LEAVING_RECEIVER_PRICE = 100 * VIOLATION_PRICE  # above the memory violations that one layer repairs
-UNREADY_PRICE = 10 * LEAVING_RECEIVER_PRICE  # a step that needs a transfer repairs nothing
-MAX_LEAVING_DELAY_PRICE = 0.2
-IDLE_COPY_PRICE_RATIO = 0.25
-WEAK_EXPOSURE_RATIO = 0.3  # of the price of a missing second copy, for one that is slow to use
-EXCESS_EXPOSURE_RATIO = 0.05  # of that price, beyond `max_exposure_count`
-SMOOTH_EXPOSURE_RATIO = 0.3  # of that price, since the rounding of free memory would stop a search
-REPLAY_PRICE = 30.0  # of a layer whose cache a recovery loses, although a copy exists
+VIOLATION_PENALTY = (
+    1e3  # of a layer that breaks a constraint; finite, so that a search can repair it
+)
+LEAVING_RECEIVER_PENALTY = 100 * VIOLATION_PENALTY  # above the violations that one layer repairs
+UNREADY_PENALTY = 10 * LEAVING_RECEIVER_PENALTY  # a step that needs a transfer repairs nothing
+MAX_LEAVING_DELAY_PENALTY = 0.2
+IDLE_COPY_PENALTY_RATIO = 0.25
+WEAK_EXPOSURE_RATIO = 0.3  # of the penalty of a missing second copy, for one that is slow to use
+EXCESS_EXPOSURE_RATIO = 0.05  # of that penalty, beyond `max_exposure_count`
+SMOOTH_EXPOSURE_RATIO = 0.3  # of that penalty, since rounding free memory would stop a search
+REPLAY_PENALTY = 30.0  # of a layer whose cache a recovery loses, although a copy exists
 
 
 class Reservation(NamedTuple):
     """Memory that a plan should leave free. A plan's own replicas count towards it."""
 
     sizes: FloatArray  # by `[node, layer]`
-    price: float  # of each layer's worth of memory by which a node is overcommitted
+    penalty: float  # of each layer's worth of memory by which a node is overcommitted
     spare_bytes: FloatArray | float = 0.0  # by node: the part of `sizes` that a plan may use
 
 
@@ -36,7 +38,7 @@ class PlanScorer:
 
     A `horizon_s` of 0 admits only plans that need no transfer. A delay discounts only the part
     of a plan's gain that exceeds `min_gain`, so a distant plan is still better than none.
-    `wait_prices` are those of one second of a layer's transfers, by `[route, layer]`.
+    `wait_penalties` are those of one second of a layer's transfers, by `[route, layer]`.
     """
 
     def __init__(
@@ -44,9 +46,9 @@ class PlanScorer:
         snapshot: Snapshot,
         horizon_s: float,
         reservations: list[Reservation],
-        leaving_prices: FloatArray,
+        leaving_penalties: FloatArray,
         min_gain: float = 0.0,
-        wait_prices: FloatArray | None = None,
+        wait_penalties: FloatArray | None = None,
     ) -> None:
         self.snapshot, self._horizon_s = snapshot, horizon_s
         view, model = snapshot.view, snapshot.model
@@ -84,61 +86,64 @@ class PlanScorer:
             losses *= ~snapshot.is_cached  # a warm copy then lacks only the last few tokens
         is_leaving_receiver = snapshot.is_leaving[:, None] & ~is_running
         # A leaving node that is not drained gets layers only if the pipeline could not serve.
-        receiver_price = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PRICE
+        receiver_penalty = 0.0 if view.needs_recovery else LEAVING_RECEIVER_PENALTY
         if snapshot.is_plan_undersized:
-            receiver_price = VIOLATION_PRICE
+            receiver_penalty = VIOLATION_PENALTY
         # A transfer delays the decode steps of its receiver, if that has any.
-        copy_ratios = np.where(is_running[0].any(axis=1), 1.0, IDLE_COPY_PRICE_RATIO)
-        copy_prices = parameters.copy_price_per_s * copy_ratios
-        self.prices: FloatArray = (
-            parameters.move_price * ~is_running
-            + parameters.impaired_move_price
+        copy_ratios = np.where(is_running[0].any(axis=1), 1.0, IDLE_COPY_PENALTY_RATIO)
+        copy_penalties = parameters.copy_penalty_per_s * copy_ratios
+        self.penalties: FloatArray = (
+            parameters.move_penalty * ~is_running
+            + parameters.impaired_move_penalty
             * (snapshot.is_impaired[:, None] > is_running)
             * is_decode
-            + copy_prices[:, None] * self._link_s * bool(view.demand.running_count)
-            + leaving_prices[:, None]
-            + receiver_price * is_leaving_receiver
-            + LEAVING_RECEIVER_PRICE * snapshot.is_forbidden
-            + parameters.leaving_price * is_leaving_receiver * snapshot.is_usable[:, None]
-            + is_decode * REPLAY_PRICE * losses * (is_needed & ~is_awaited)
+            + copy_penalties[:, None] * self._link_s * bool(view.demand.running_count)
+            + leaving_penalties[:, None]
+            + receiver_penalty * is_leaving_receiver
+            + LEAVING_RECEIVER_PENALTY * snapshot.is_forbidden
+            + parameters.leaving_penalty * is_leaving_receiver * snapshot.is_usable[:, None]
+            + is_decode * REPLAY_PENALTY * losses * (is_needed & ~is_awaited)
         )
         if snapshot.cut_links:
-            self.prices += VIOLATION_PRICE * snapshot.is_download_cut
+            self.penalties += VIOLATION_PENALTY * snapshot.is_download_cut
         if snapshot.cut_links and view.demand.used_token_count and not view.needs_recovery:
-            self.prices += VIOLATION_PRICE * snapshot.is_copy_cut
+            self.penalties += VIOLATION_PENALTY * snapshot.is_copy_cut
         if horizon_s:
-            self.prices -= parameters.started_move_credit * (snapshot.is_started > is_running)
+            self.penalties -= parameters.started_move_credit * (snapshot.is_started > is_running)
         else:
             is_ready = snapshot.is_loaded & (snapshot.is_cached | ~is_decode)
-            self.prices += UNREADY_PRICE * ~is_ready
-            self.prices[0] += parameters.lag_price_per_s * lags_s
+            self.penalties += UNREADY_PENALTY * ~is_ready
+            self.penalties[0] += parameters.lag_penalty_per_s * lags_s
         self.ready_s: FloatArray = self._link_s + self._disk_s
-        if wait_prices is not None:
-            self.prices += wait_prices[:, None] * self.ready_s
+        if wait_penalties is not None:
+            self.penalties += wait_penalties[:, None] * self.ready_s
         if view.needs_recovery and view.stages and not snapshot.lost_end_layer:
-            self.prices += parameters.lag_price_per_s * self.ready_s  # any transfer may be late
+            # Any transfer may be late.
+            self.penalties += parameters.lag_penalty_per_s * self.ready_s
 
         self._sizes = snapshot.get_replica_bytes(np.ones(is_running.shape, np.bool_), is_decode)
         self._min_sizes = self._compute_min_sizes(snapshot.required_capacity)
-        self._vacating_sizes: FloatArray | None = None
-        if snapshot.is_leaving.any() and snapshot.vacating_capacity > snapshot.required_capacity:
-            self._vacating_sizes = self._compute_min_sizes(snapshot.vacating_capacity)
+        self._evacuation_sizes: FloatArray | None = None
+        if snapshot.is_leaving.any() and snapshot.evacuation_capacity > snapshot.required_capacity:
+            self._evacuation_sizes = self._compute_min_sizes(snapshot.evacuation_capacity)
         self._layer_bytes = self._sizes[0].mean()
         self._reservations = [
             (
                 np.maximum(self._sizes - sizes, 0),
                 snapshot.memory_bytes - sizes.sum(axis=1) + spare_bytes,
-                price,
+                penalty,
             )
-            for sizes, price, spare_bytes in reservations
+            for sizes, penalty, spare_bytes in reservations
         ]
         # A delay forfeits a part of the plan's gain. It costs more while layers wait to leave a
         # node, and most while all streams wait.
-        self._delay_price = 2.0 if view.stages and not snapshot.lost_end_layer else 1.0
+        self._delay_penalty = 2.0 if view.stages and not snapshot.lost_end_layer else 1.0
         self._running_score = self._kept_score = math.inf
         if snapshot.prediction:
-            leaving_price = leaving_prices @ is_running[0].sum(axis=1) / 2
-            self._delay_price = parameters.delay_price + min(leaving_price, MAX_LEAVING_DELAY_PRICE)
+            leaving_penalty = leaving_penalties @ is_running[0].sum(axis=1) / 2
+            self._delay_penalty = parameters.delay_penalty + min(
+                leaving_penalty, MAX_LEAVING_DELAY_PENALTY
+            )
             self._running_score = -math.log(snapshot.prediction.cycle_s)
             if horizon_s:
                 self._kept_score = self.score_routes(view.routes) + min_gain
@@ -180,13 +185,13 @@ class PlanScorer:
 
         prediction = model.predict_plans(plans, sums, has_prompt_route)
         scores = -np.log([prediction.cycle_s, prediction.smooth_cycle_s])
-        prices = (self.prices.take(cells) * is_replica).sum(axis=(1, 2))
+        penalties = (self.penalties.take(cells) * is_replica).sum(axis=(1, 2))
         if snapshot.cut_links:
-            prices += VIOLATION_PRICE * snapshot.count_cut_hops(plans)
+            penalties += VIOLATION_PENALTY * snapshot.count_cut_hops(plans)
         if model.has_slow_port.any():
             loads = prediction.link_s.max(axis=0) / prediction.compute_s / parameters.link_share
             ratios = np.clip(2 * loads - 1.2, 0, 1) * sums.sum_values(is_replica).sum(axis=0)
-            prices += parameters.slow_port_price * (model.has_slow_port @ ratios)
+            penalties += parameters.slow_port_penalty * (model.has_slow_port @ ratios)
         if self._horizon_s:
             weight_bytes = snapshot.missing_weight_bytes.take(cells % snapshot.is_loaded.size)
             upload_s = self._upload_s[0] @ (weight_bytes * is_replica).sum(axis=1).T
@@ -197,7 +202,7 @@ class PlanScorer:
                 download_s = sum_table(np.array([self._download_s] * 2))
                 ready_s = np.concatenate([ready_s, self._predict_uplink_copy_s(plans, download_s)])
             ready_s = ((ready_s**2) ** 4).sum(axis=0) ** (1 / 8)  # a smooth maximum
-            prices += self._delay_price * np.log1p(ready_s / self._horizon_s)
+            penalties += self._delay_penalty * np.log1p(ready_s / self._horizon_s)
 
         # Memory: for the cache, then for a second copy of it, then for the reservations.
         free_bytes = snapshot.memory_bytes[:, None] - sum_table(self._sizes)
@@ -206,25 +211,25 @@ class PlanScorer:
         shortages /= snapshot.cache_bytes
         tolerance = max(1 - model.manifest.max_context_tokens / snapshot.token_count, 0.0)
         shortage_ratios = np.linalg.norm(np.minimum(shortages, 1), 3, axis=0)
-        prices += parameters.shortage_price * shortage_ratios
+        penalties += parameters.shortage_penalty * shortage_ratios
         if snapshot.view.needs_recovery and snapshot.view.demand.used_token_count:
-            prices += REPLAY_PRICE * np.sqrt(shortage_ratios)  # that share is preempted
+            penalties += REPLAY_PENALTY * np.sqrt(shortage_ratios)  # that share is preempted
         violation_counts = np.ceil(-free_bytes / self._layer_bytes) * (shortages > tolerance)
         min_bytes = sum_table(self._min_sizes)
-        if self._vacating_sizes is not None:
-            is_vacating = snapshot.is_vacating(plans)
-            min_bytes = np.where(is_vacating, sum_table(self._vacating_sizes), min_bytes)
+        if self._evacuation_sizes is not None:
+            is_evacuating = snapshot.is_evacuating(plans)
+            min_bytes = np.where(is_evacuating, sum_table(self._evacuation_sizes), min_bytes)
         missing_bytes = min_bytes - snapshot.memory_bytes[:, None]
         violation_counts = np.maximum(violation_counts, np.ceil(missing_bytes / self._layer_bytes))
-        prices += VIOLATION_PRICE * violation_counts.sum(axis=0)
+        penalties += VIOLATION_PENALTY * violation_counts.sum(axis=0)
         missing_counts = self._count_missing_copies(free_bytes, decode_counts, layer_count)
         if model.topology.has_uplinks:
             remote_counts = self._count_excess_remote_copies(free_bytes, decode_counts, prediction)
             missing_counts = np.maximum(missing_counts, remote_counts)
-        exposure_prices = self._price_exposure(missing_counts)
-        prices += exposure_prices
-        scores[1] += (1 - SMOOTH_EXPOSURE_RATIO) * exposure_prices
-        # A standby also needs room on its link, and for the weights when it takes over.
+        exposure_penalties = self._compute_exposure_penalty(missing_counts)
+        penalties += exposure_penalties
+        scores[1] += (1 - SMOOTH_EXPOSURE_RATIO) * exposure_penalties
+        # A standby also needs space on its link, and for the weights when it takes over.
         link_s = parameters.replication_link_share * prediction.cycle_s - prediction.link_s[1]
         spare_bytes = np.minimum(
             free_bytes - parameters.failover_layer_count * snapshot.weight_bytes.mean(),
@@ -233,26 +238,26 @@ class PlanScorer:
             * snapshot.cache_bytes,
         )
         missing_counts = self._count_missing_copies(spare_bytes, decode_counts, layer_count)
-        prices += WEAK_EXPOSURE_RATIO * self._price_exposure(missing_counts)
-        for index, (sizes, unreserved_bytes, price) in enumerate(self._reservations):
+        penalties += WEAK_EXPOSURE_RATIO * self._compute_exposure_penalty(missing_counts)
+        for index, (sizes, unreserved_bytes, penalty) in enumerate(self._reservations):
             added_bytes = sum_table(sizes)
             left_bytes = unreserved_bytes[:, None] - added_bytes
             excess_counts = np.ceil(np.clip(-left_bytes, 0, added_bytes) / self._layer_bytes)
             if index == 0 and self._horizon_s and not snapshot.view.needs_recovery:
                 is_shifted = find_shifted_nodes(snapshot, plans, left_bytes)
-                prices += parameters.shift_price * (excess_counts * is_shifted).sum(axis=0)
+                penalties += parameters.shift_penalty * (excess_counts * is_shifted).sum(axis=0)
                 excess_counts *= ~is_shifted
-            prices += price * excess_counts.sum(axis=0)
+            penalties += penalty * excess_counts.sum(axis=0)
             if index == 0 and self._horizon_s:
                 # Until the cutover, the two owners of a moved layer are each other's second copy.
                 kept_counts = (plans[:, 0] == snapshot.plan[0]).sum(axis=1)
                 missing_counts = self._count_missing_copies(left_bytes, decode_counts, kept_counts)
-                prices += self._price_exposure(missing_counts) / 10
+                penalties += self._compute_exposure_penalty(missing_counts) / 10
         if self._horizon_s:
             # Another target follows this one, so the best has the most gain for its time.
-            gains = scores[0] - np.maximum(self._running_score, prices + self._kept_score)
-            prices += np.maximum(gains, 0.0) * ready_s / (ready_s + self._horizon_s)
-        totals: FloatArray = scores - prices
+            gains = scores[0] - np.maximum(self._running_score, penalties + self._kept_score)
+            penalties += np.maximum(gains, 0.0) * ready_s / (ready_s + self._horizon_s)
+        totals: FloatArray = scores - penalties
         return totals
 
     def _predict_uplink_copy_s(self, plans: IntArray, download_s: FloatArray) -> FloatArray:
@@ -273,7 +278,7 @@ class PlanScorer:
     def _count_missing_copies(
         self, free_bytes: FloatArray, decode_counts: FloatArray, copy_counts: IntArray | int
     ) -> FloatArray:
-        """Count those of `copy_counts` second copies for which `free_bytes` have no room."""
+        """Count those of `copy_counts` second copies for which `free_bytes` have no space."""
         slot_counts = self._count_slots(free_bytes, self.snapshot.plan.shape[1] - decode_counts)
         # A node's own layers cannot use its slots.
         needed_counts = np.maximum(copy_counts, (decode_counts + slot_counts).max(axis=0))
@@ -293,10 +298,10 @@ class PlanScorer:
         totals: FloatArray = np.maximum(excess_counts, 0).sum(axis=0)
         return totals
 
-    def _price_exposure(self, missing_counts: FloatArray) -> FloatArray | float:
+    def _compute_exposure_penalty(self, missing_counts: FloatArray) -> FloatArray | float:
         if self.snapshot.standby_mode != "warm":
             return 0.0
         parameters = self.snapshot.model.parameters
         max_counts = parameters.max_exposure_count + EXCESS_EXPOSURE_RATIO * missing_counts
-        prices: FloatArray = parameters.exposure_price * np.minimum(missing_counts, max_counts)
-        return prices
+        penalties: FloatArray = parameters.exposure_penalty * np.minimum(missing_counts, max_counts)
+        return penalties

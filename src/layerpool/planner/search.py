@@ -33,7 +33,7 @@ def search_plan(
     """Start from the best of `starts`, and return the best plan seen. Yields after each step."""
     model = scorer.snapshot.model
     receivers = (
-        1 / (1 + scorer.ready_s / RECEIVER_DELAY_S) / (1 + 1000 * scorer.prices.clip(0) ** 2)
+        1 / (1 + scorer.ready_s / RECEIVER_DELAY_S) / (1 + 1000 * scorer.penalties.clip(0) ** 2)
     )
     receivers = receivers.cumsum(axis=1).transpose(0, 2, 1)
     route_count = 1 + (has_prompt_route and scorer.snapshot.standby_mode == "warm")  # that differ
@@ -77,9 +77,9 @@ def _draw_neighbours(
     stage_ends = np.minimum.accumulate(np.where(is_last, layers, layer_count)[:, ::-1], axis=1)
     stage_ends = stage_ends[:, ::-1] + 1
     loads = np.bincount(plan.ravel(), None, len(model.nodes)) * model.node_factors
-    prices = scorer.prices[[[0], [1]], plan, layers]
-    weights = (is_first | is_last | (prices > 1)) * (1 + (loads[plan] / loads.max()) ** 2 * 4)
-    weights = (weights * (1 + np.clip(100 * prices, 0, 4)))[:route_count].cumsum()
+    penalties = scorer.penalties[[[0], [1]], plan, layers]
+    weights = (is_first | is_last | (penalties > 1)) * (1 + (loads[plan] / loads.max()) ** 2 * 4)
+    weights = (weights * (1 + np.clip(100 * penalties, 0, 4)))[:route_count].cumsum()
     cells = weights.searchsorted(generator.random(count) * weights[-1])
     routes, anchors = np.divmod(cells, layer_count)
     starts, ends = stage_starts[routes, anchors], stage_ends[routes, anchors]
@@ -126,7 +126,7 @@ def _draw_neighbours(
         is_exchange
     ]
 
-    # A full node has room for another layer only if one leaves it on both routes at once.
+    # A full node has space for another layer only if one leaves it on both routes at once.
     if route_count == 2:
         mirrored = plans[:: 2 if scorer.snapshot.has_throttled_owner else 3]
         is_changed = mirrored != plan

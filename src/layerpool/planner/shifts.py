@@ -11,7 +11,7 @@ MAX_SHIFT_LENGTH = 4  # of full nodes in a row; each waits for a transfer and a 
 
 
 def find_shifted_nodes(snapshot: Snapshot, plans: IntArray, free_bytes: FloatArray) -> BoolArray:
-    """Return by `[node, plan]` the full nodes that have room once their own layers have moved.
+    """Return by `[node, plan]` the full nodes that have space once their own layers have moved.
 
     `free_bytes` is what each plan leaves beside the running decode layers. The nodes of a cycle
     wait for each other, so they are not among the result.

@@ -44,7 +44,7 @@ class Snapshot:
     model: CostModel
     standby_mode: StandbyMode
     is_usable: BoolArray  # all but the leaving nodes, unless the model needs their memory
-    token_count: int  # cache entries per layer to leave room for
+    token_count: int  # cache entries per layer to leave space for
     cut_links: frozenset[Link] = frozenset()
     capacity_floor: int = 0  # entries per layer that recurring peaks of the cache need
 
@@ -69,7 +69,7 @@ class Snapshot:
 
     @cached_property
     def is_port_too_slow(self) -> BoolArray:
-        """Whether a decode stage would leave the node's port too little room for its pushes."""
+        """Whether a decode stage would leave the node's port too little space for its pushes."""
         model = self.model
         if not (self.prediction and model.has_slow_port.any()):
             return model.has_slow_port
@@ -140,7 +140,7 @@ class Snapshot:
         return sizes
 
     def count_capacity(self, plan: IntArray) -> int:
-        """Return the cache entries per layer that the owners of `plan` have room for."""
+        """Return the cache entries per layer that the owners of `plan` have space for."""
         is_decode, is_prompt = self.get_owner_masks(plan)
         return min(
             count_cache_capacity(
@@ -163,7 +163,7 @@ class Snapshot:
     def min_capacity(self) -> int:
         """The entries per layer that a planned move must leave, so that it preempts no stream."""
         if not self.is_usable[self.plan].all():
-            return self.vacating_capacity
+            return self.evacuation_capacity
         view = self.view
         count = view.demand.used_token_count + view.demand.expected_growth_token_count
         if not self.is_plan_undersized:  # the moves that repair such a plan need any free memory
@@ -171,7 +171,7 @@ class Snapshot:
         return self._limit_capacity(count)
 
     @cached_property
-    def vacating_capacity(self) -> int:
+    def evacuation_capacity(self) -> int:
         """The same for a move off a leaving node, which no later move can undo."""
         return self._limit_capacity(self.view.demand.required_token_count)
 
@@ -181,7 +181,7 @@ class Snapshot:
         manifest, names = self.model.manifest, list(compress(self.model.nodes, self.is_usable))
         return min(limit_token_count(manifest, self.view, names, count), self.running_capacity)
 
-    def is_vacating(self, plans: IntArray) -> BoolArray:
+    def is_evacuating(self, plans: IntArray) -> BoolArray:
         """Return whether each plan takes a decode layer from a leaving node."""
         is_moved = (plans[..., 0, :] != self.plan[0]) & self.is_leaving[self.plan[0]]
         return np.asarray(is_moved.any(axis=-1))
@@ -199,7 +199,7 @@ class Snapshot:
 
     @cached_property
     def move_capacity(self) -> int:
-        """The entries per layer that the receiver of a move must keep room for.
+        """The entries per layer that the receiver of a move must keep space for.
 
         A move off an impaired node gains more than the reserve for an earlier peak is worth.
         """
@@ -210,7 +210,7 @@ class Snapshot:
 
     @cached_property
     def is_plan_undersized(self) -> bool:
-        """Whether only another plan has room for the minimum context, or for a waiting request."""
+        """Whether only another plan has space for the minimum context, or for a waiting request."""
         count = self.model.manifest.min_context_tokens
         is_drain_blocked = (self.is_usable & self.is_leaving).any()
         if self.view.demand.max_waiting_token_count <= self.token_count and not is_drain_blocked:

@@ -12,7 +12,7 @@ from layerpool.planner.cost_model import BoolArray, FloatArray, IntArray
 from layerpool.planner.cut_links import find_connected_owners
 from layerpool.planner.memory import find_retained_owners
 from layerpool.planner.packing import pack_layers
-from layerpool.planner.score import VIOLATION_PRICE, PlanScorer
+from layerpool.planner.score import VIOLATION_PENALTY, PlanScorer
 from layerpool.planner.snapshot import READ_RATIO, Snapshot
 
 MAX_INSERTED_NODE_COUNT = 6
@@ -21,27 +21,27 @@ DECODE_NODE_SHARES = np.linspace(0.1, 1.0, 10)
 
 
 def repair_plan(scorer: PlanScorer, plan: IntArray) -> IntArray:
-    """Give each layer of an absent, leaving or overfull node to the first ready one with room."""
+    """Give each layer of an absent, leaving or overfull node to the first ready one with space."""
     snapshot, plan = scorer.snapshot, plan.copy()
-    is_vacated = (plan < 0) | ~snapshot.is_usable[plan]
+    is_evacuated = (plan < 0) | ~snapshot.is_usable[plan]
     counts = np.zeros(len(snapshot.nodes))
     sizes = snapshot.weight_bytes + snapshot.cache_bytes
-    is_vacated |= _select_excess_layers(scorer, np.where(is_vacated, -1, plan))
+    is_evacuated |= _select_excess_layers(scorer, np.where(is_evacuated, -1, plan))
     free_bytes = snapshot.memory_bytes - snapshot.get_owner_masks(plan)[0] @ (
-        sizes * ~is_vacated[0]
+        sizes * ~is_evacuated[0]
     )
-    for layer in sorted(np.flatnonzero(is_vacated[0]), key=lambda layer: -sizes[layer]):
+    for layer in sorted(np.flatnonzero(is_evacuated[0]), key=lambda layer: -sizes[layer]):
         times_s = (scorer.ready_s[0, :, layer] + 0.01) * (1 + counts)
-        prices = scorer.prices[0, :, layer] + VIOLATION_PRICE * (free_bytes < sizes[layer])
-        plan[0, layer] = node = (times_s + 100 * prices).argmin()
+        penalties = scorer.penalties[0, :, layer] + VIOLATION_PENALTY * (free_bytes < sizes[layer])
+        plan[0, layer] = node = (times_s + 100 * penalties).argmin()
         counts[node] += 1
         free_bytes[node] -= sizes[layer]
-    plan[1] = np.where(is_vacated[1], plan[0], plan[1])
+    plan[1] = np.where(is_evacuated[1], plan[0], plan[1])
     return plan
 
 
 def _select_excess_layers(scorer: PlanScorer, plan: IntArray) -> BoolArray:
-    """Return by `[route, layer]` what each node must release to have room for the cache in use.
+    """Return by `[route, layer]` what each node must release to have space for the cache in use.
 
     Prompt layers go first, and then the layers for which another node is ready soonest.
     """
@@ -63,7 +63,7 @@ def _select_excess_layers(scorer: PlanScorer, plan: IntArray) -> BoolArray:
     return is_excess
 
 
-def vacate_slow_nodes(snapshot: Snapshot) -> IntArray:
+def evacuate_slow_nodes(snapshot: Snapshot) -> IntArray:
     """Return the running plan with the layers of slow nodes on the others that are ready.
 
     A throttled node keeps its prompt layers. One with a slow port loses those too.
@@ -71,12 +71,12 @@ def vacate_slow_nodes(snapshot: Snapshot) -> IntArray:
     model, plan = snapshot.model, snapshot.plan.copy()
     is_slow = snapshot.is_impaired
     is_ready = snapshot.is_loaded & (snapshot.is_usable > is_slow)[:, None]
-    for owners, is_vacated, is_receiver in (
+    for owners, is_evacuated, is_receiver in (
         (plan[0], is_slow, is_ready & snapshot.is_cached),
         (plan[1], snapshot.is_port_too_slow, is_ready),
     ):
         counts = np.bincount(plan[0], minlength=len(is_slow))
-        for layer in np.flatnonzero(is_vacated[owners] & is_receiver.any(axis=0)):
+        for layer in np.flatnonzero(is_evacuated[owners] & is_receiver.any(axis=0)):
             loads = np.where(is_receiver[:, layer], (counts + 1) * model.node_factors, np.inf)
             owners[layer] = node = loads.argmin()
             counts[node] += 1
@@ -104,9 +104,9 @@ def spread_prompt_layers(snapshot: Snapshot, plan: IntArray) -> Iterator[IntArra
     for count in range(1, MAX_SPREAD_LAYER_COUNT + 1):
         is_decode, is_prompt = snapshot.get_owner_masks(plan)
         sizes = snapshot.get_replica_bytes(is_decode | is_prompt, is_decode).sum(axis=1)
-        has_room = snapshot.memory_bytes - sizes > snapshot.weight_bytes.max()
+        has_memory = snapshot.memory_bytes - sizes > snapshot.weight_bytes.max()
         source = np.where(is_prompt.any(axis=1), busy_s, 0).argmax()
-        node = np.where(is_receiver & has_room, busy_s + layer_s.max(axis=1), np.inf).argmin()
+        node = np.where(is_receiver & has_memory, busy_s + layer_s.max(axis=1), np.inf).argmin()
         # The layer that adds the fewest stages, and then needs the fewest bytes.
         neighbours = np.array([np.roll(plan[1], 1), np.roll(plan[1], -1)])
         costs = (neighbours == source).sum(axis=0) - (neighbours == node).sum(axis=0)

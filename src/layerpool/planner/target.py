@@ -19,7 +19,7 @@ MIN_PROGRESS_RATIO = 0.02  # of a layer's weights
 class Mode(Enum):
     FIXED = "fixed"  # the running plan is valid, and rebalancing is off
     BALANCING = "balancing"  # the running plan is valid, and stays unless another gains enough
-    VACATING = "vacating"  # it runs, but uses a leaving node or lacks memory for the cache
+    EVACUATING = "evacuating"  # it runs, but uses a leaving node or lacks memory for the cache
     RECOVERING = "recovering"  # it cannot run
 
 
@@ -150,7 +150,7 @@ class Target:
     def get_step_key(self) -> object:
         """Return a value that changes when a new step may be possible; None without a target."""
         snapshot = self.snapshot
-        if self.is_running or self.mode not in (Mode.BALANCING, Mode.VACATING):
+        if self.is_running or self.mode not in (Mode.BALANCING, Mode.EVACUATING):
             return None
         is_decode, is_prompt = snapshot.get_owner_masks(self.plan) & snapshot.is_loaded
         is_ready = np.array([is_decode & snapshot.is_cached, is_prompt])
@@ -234,7 +234,7 @@ class Target:
 
     def is_urgent(self) -> bool:
         """Decode layers may leave a throttled node in several small steps, each of them urgent."""
-        if self.mode is Mode.VACATING:
+        if self.mode is Mode.EVACUATING:
             return True
         if self.snapshot.has_impaired_owner:
             return self.predict_gain() > self._parameters.overlap_gain
@@ -251,7 +251,7 @@ class Target:
         """Return whether a node that should have left owns layers that the others can hold."""
         snapshot = self.snapshot
         is_overdue = self.find_overdue_nodes() & ~snapshot.is_usable
-        return self.mode is Mode.VACATING and bool(is_overdue[snapshot.plan].any())
+        return self.mode is Mode.EVACUATING and bool(is_overdue[snapshot.plan].any())
 
     def find_overdue_nodes(self) -> BoolArray:
         is_stalled = [name in self._stalled_names for name in self.snapshot.model.nodes]
@@ -284,5 +284,5 @@ def _get_mode(snapshot: Snapshot) -> Mode:
     min_count = min(snapshot.token_count, view.demand.desired_token_count)
     lacks_memory = snapshot.running_capacity < min_count or snapshot.is_plan_undersized
     if lacks_memory or not snapshot.is_usable[snapshot.plan].all():
-        return Mode.VACATING
+        return Mode.EVACUATING
     return Mode.BALANCING if view.is_rebalancing_enabled else Mode.FIXED

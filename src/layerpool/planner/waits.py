@@ -64,7 +64,7 @@ def count_protected_entries(target: Target) -> int:
     """Return the entries per layer up to which no stream is preempted, whatever the holdings are.
 
     Copies give way to them. So do the owners' weights, which pauses all streams, if the target has
-    room and is ready sooner than the excess would be recomputed.
+    space and is ready sooner than the excess would be recomputed.
     """
     snapshot, plan = target.snapshot, target.plan
     if snapshot.view.needs_recovery:

@@ -67,7 +67,7 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     record_part_count: int
     max_tokens: int = 0  # after the key's daily limit; it replaces that of the record
     is_background: bool = False
-    # A background request that yields its slot and takes no room in the queue. Its reservation
+    # A background request that yields its slot and takes no capacity in the queue. Its reservation
     # grows in steps, it waits at the daily limit, and only its batch deletes it.
     is_batch_line: bool = False
     is_id_sent: bool = False  # a client may resume it, so an interruption keeps the reservation
@@ -76,7 +76,7 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     prompt_usage: Usage = Usage()  # `request_count` and `prompt_token_count` of this choice
     admitted_s: float = 0.0  # on the ledger's uptime clock
     activity_s: float = 0.0  # on the clock of its retention
-    reserved_count: int = 0  # the length for which the key's daily limit has room
+    reserved_count: int = 0  # the length for which the key's daily limit has capacity
     grants: dict[str, int] = {}  # by gateway id: the length up to which it may send tokens
     lost_grants: dict[str, int] = {}  # the same for gateways whose last report is missing
     token_count: int = 0

@@ -62,7 +62,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
 class PipelineMembers(msgspec.Struct, frozen=True):
     nodes: tuple[str, ...]
-    leaving_nodes: tuple[str, ...] = ()  # subset of `nodes` to vacate for another pipeline
+    leaving_nodes: tuple[str, ...] = ()  # subset of `nodes` to evacuate for another pipeline
     is_dissolving: bool = False  # takes no new requests; removed once it has none
 
 

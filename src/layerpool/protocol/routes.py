@@ -20,7 +20,7 @@ class Lane(IntEnum):
 
     DECODE = 0
     PROMPT = 1
-    SHORT_PROMPT = 2  # small chunks on the prompt route, which overtake those of `PROMPT`
+    SHORT_PROMPT = 2  # small chunks on the prompt route, which bypass those of `PROMPT`
 
     @property
     def route(self) -> Route:

@@ -19,7 +19,7 @@ MAX_CANDIDATE_COUNT = 32
 OVERSIZED_TIMEOUT_S = 30.0
 LARGE_HEAD_RATIO = 0.1
 """Of the capacity. A smaller head soon fits, so only much smaller requests may go past it."""
-OVERTAKER_SIZE_RATIO = 0.1
+BYPASS_SIZE_RATIO = 0.1
 ADMISSION_LIMIT_RATIO = 0.9
 """Of what a pending move leaves, so that the sequences' growth does not interrupt its transfers."""
 FULL_CACHE_SHARE = 0.75
@@ -41,12 +41,12 @@ class AdmissionControl:
         self._admitted = admitted
         self._waiting = waiting
         self._prefixes = prefixes
-        self._overtakable_head: Sequence | None = None
+        self._bypassable_head: Sequence | None = None
         self._oversized_since_s: dict[Sequence, float] = {}
         self._blocked_since_s = math.inf  # since when the head lacks memory, without any admission
 
     def count_reservations(self, capacity: int, used_count: int, next_sequence_id: int) -> None:
-        """Recount the reserved memory, and decide whether the queue's head may be overtaken.
+        """Recount the reserved memory, and decide whether the queue's head may be bypassed.
 
         It may while the sequences admitted before it first lacked memory exclude it by themselves.
         Small requests then do not wait for it, and it waits for at most one set of them.
@@ -56,21 +56,21 @@ class AdmissionControl:
         self.reserved_token_count = used_count + sum(
             sequence.growth_token_count for sequence in admitted
         )
-        self._overtakable_head = None
+        self._bypassable_head = None
         if head := self._waiting.peek_sequence():
             self._prefixes.match_prefix(head)
         if head is None or self._has_memory_for(head.reserved_token_count, head, capacity):
             return
-        if head.first_overtaker_id is None:
-            head.first_overtaker_id = next_sequence_id
+        if head.first_bypass_id is None:
+            head.first_bypass_id = next_sequence_id
         earlier_count = sum(
             sequence.reserved_token_count
             for sequence in admitted
-            if sequence.sequence_id < head.first_overtaker_id
+            if sequence.sequence_id < head.first_bypass_id
         )
         is_excluded = earlier_count > 0 and earlier_count + head.reserved_token_count > capacity
         if is_excluded or head.cache_token_count > capacity:
-            self._overtakable_head = head
+            self._bypassable_head = head
 
     def limit_capacity(self, capacity: int, limit: int | None) -> int:
         """Apply the `limit` of a pending move, which holds back no stream that has a token."""
@@ -86,9 +86,9 @@ class AdmissionControl:
         for sequence in sequences:
             self._prefixes.match_prefix(sequence)
         head = sequences[0]
-        head_count = 0 if head is self._overtakable_head else head.reserved_token_count
+        head_count = 0 if head is self._bypassable_head else head.reserved_token_count
         if not head_count and head.reserved_token_count < LARGE_HEAD_RATIO * capacity:
-            max_count = OVERTAKER_SIZE_RATIO * head.reserved_token_count
+            max_count = BYPASS_SIZE_RATIO * head.reserved_token_count
             sequences = [
                 sequence
                 for sequence in sequences
@@ -117,7 +117,7 @@ class AdmissionControl:
     def record_admission(self, sequence: Sequence) -> None:
         self.reserved_token_count += sequence.reserved_token_count
         self._blocked_since_s = math.inf
-        sequence.first_overtaker_id = None
+        sequence.first_bypass_id = None
 
     def promote_low_usage_keys(self, now_s: float, capacity: int) -> None:
         """Let other keys pass a dominant key whose replays or cache block the queue.

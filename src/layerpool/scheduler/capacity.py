@@ -15,7 +15,7 @@ class Capacity:
 
     admission_token_count: int = 0  # fit beside the present holdings
     preemption_token_count: float = math.inf  # above it, sequences lose their cache
-    max_token_count: int = 0  # of the plan with the most room, without standbys
+    max_token_count: int = 0  # of the plan with the most space, without standbys
     admission_limit: int | None = None  # a lower capacity for new requests, during a move
     first_limited_sequence_id: float = math.inf  # the first one admitted under that limit
     timing: PipelineTiming | None = None  # of the decode route; without it, nothing is issued

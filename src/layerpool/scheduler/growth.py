@@ -1,4 +1,4 @@
-"""Predicts by how much the admitted sequences' cache grows, for which a move leaves room."""
+"""Predicts by how much the admitted sequences' cache grows, for which a move leaves space."""
 
 from __future__ import annotations
 
@@ -10,13 +10,13 @@ from layerpool.scheduler.prefixes import PrefixCache
 from layerpool.scheduler.sequences import Sequence
 
 OVERCOMMITTED_GROWTH_TOKENS = 8192
-"""Of all sequences together, if no plan has room for their peak."""
+"""Of all sequences together, if no plan has space for their peak."""
 OUTPUT_RATIO_WEIGHT = 0.25
 """Of each ended sequence in the moving average of output tokens over `max_tokens`."""
 LOOKAHEAD_S = 20.0
-"""The time that the planner gets to make room for growth, by dropping copies and moving layers."""
+"""The time that the planner gets to free space for growth, by dropping copies and moving layers."""
 REBALANCING_HORIZON_S = 120.0
-"""A move that can be undone leaves room for the growth within this time."""
+"""A move that can be undone leaves space for the growth within this time."""
 
 
 class GrowthPredictor:
@@ -79,7 +79,7 @@ class GrowthPredictor:
         return max(min_count, min(peak_count, free_count) + limited_count)
 
     def count_expected_growth(self, token_gap_s: float) -> int:
-        """Return the growth for which a move that can be undone leaves room."""
+        """Return the growth for which a move that can be undone leaves space."""
         horizon_count = self.count_imminent_growth(token_gap_s, REBALANCING_HORIZON_S)
         total_count = sum(map(self._predict_growth, self._admitted.values()))
         return min(total_count, max(horizon_count, OVERCOMMITTED_GROWTH_TOKENS))

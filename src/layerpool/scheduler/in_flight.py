@@ -69,7 +69,7 @@ class InFlightTable:
         batches = (batch for batch in self.batches.values() if batch.is_short >= is_short)
         return sum(batch.bottleneck_s for batch in batches if batch.sampled_token_ids is None)
 
-    def get_overtaking_s(self) -> float:
+    def get_bypass_s(self) -> float:
         """Return the `bottleneck_s` of the short chunks after the oldest awaited long one."""
         if (microbatch_id := self.get_oldest_awaited_id(Lane.PROMPT)) is None:
             return 0.0

@@ -20,7 +20,7 @@ from layerpool.scheduler.speculation.speculator import Speculator
 from layerpool.scheduler.table import SequenceTable
 
 PREFILL_PAUSE_S = 1.0
-MAX_OVERTAKING_S = 10.0
+MAX_BYPASS_S = 10.0
 """Of the slowest stage's time: what short chunks may take while one long chunk is in flight."""
 MAX_READY_DELAY_S = 0.25
 """A stream that has waited this long for a microbatch gets one beyond the budget's count."""
@@ -87,7 +87,7 @@ class MicrobatchIssuer:
         prompt_policy.update_pacing(self.budget, interactive.prompt, load.total.prefill_position)
 
     def is_decode_microbatch_due(self) -> bool:
-        """Return whether the route has room for one, or a result is about to be committed."""
+        """Return whether the route has capacity for one, or a result is about to be committed."""
         in_flight = self._in_flight
         return in_flight.awaited_decode_count < self.budget.microbatch_count or any(
             batch.route is Route.DECODE and batch.sampled_token_ids is not None
@@ -173,14 +173,14 @@ class MicrobatchIssuer:
             or self.is_prompt_route_revoked
             or policy.timing is None
             or not policy.is_chunk_due(now_s, in_flight.get_awaited_prompt_s(is_short), is_short)
-            or (is_short and in_flight.get_overtaking_s() > MAX_OVERTAKING_S)
+            or (is_short and in_flight.get_bypass_s() > MAX_BYPASS_S)
             or self._table.queues.handovers.is_congested(now_s)
             or in_flight.is_route_congested(Route.PROMPT)
         ):
             return None
         batch = IssuedMicrobatch(in_flight.next_microbatch_id, Route.PROMPT, now_s, self.budget)
         batch.is_short = is_short
-        batch.overtakes_replay = is_short and in_flight.has_replay_chunks()
+        batch.bypasses_replay = is_short and in_flight.has_replay_chunks()
         self._builder.fill_prompt_microbatch(batch, policy.timing)
         if not batch.rows:
             return None

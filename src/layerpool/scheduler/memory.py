@@ -18,7 +18,7 @@ FULL_CACHE_DELAY_S = 5.0  # a shorter wait costs less than a failing worker's pa
 MAX_QUEUED_CACHE_RATIO = 0.12
 """Of the cache in use: the most that the planner is asked to add for waiting sequences."""
 DESIRED_RETAINED_RATIO = 0.4
-"""Of the cache in use, at full reuse: the room for conversations between two of their turns."""
+"""Of the cache in use, at full reuse: the space for conversations between two of their turns."""
 EVICTION_RESERVE_RATIO, MAX_EVICTION_RESERVE_TOKENS = 0.1, 16_384
 """Of the capacity, for the entries that are computed before the workers learn of an eviction."""
 GROWTH_INTERVAL_PER_SEQUENCE_S, MAX_GROWTH_INTERVAL_S = 0.005, 1.0
@@ -140,7 +140,7 @@ class CacheManager:
         min_count = self._admission.reserved_token_count - self._used_count
         protected_count = predictor.count_protected_growth(*limits, uses_max_tokens=True)
         expected_count = min(protected_count, predictor.count_expected_growth(token_gap_s))
-        # The expected peak is the larger one only if no plan has room for all `max_tokens`.
+        # The expected peak is the larger one only if no plan has space for all `max_tokens`.
         expected_peak_count = predictor.count_protected_growth(*limits, uses_max_tokens=False)
         return _Growth(
             max(min_count, protected_count, expected_peak_count),

@@ -23,7 +23,7 @@ class IssuedMicrobatch:
     decode_row_count: int = 0  # a slow worker may split off the other rows
     is_deferred: bool = False  # it was split off
     is_short: bool = False  # on the prompt route: it has only short prompts
-    overtakes_replay: bool = False  # it is short, and chunks of a replay are in flight
+    bypasses_replay: bool = False  # it is short, and chunks of a replay are in flight
     is_regular: bool = True  # it has all the rows that `budget` predicts its round trip for
     attended_token_count: float = 0.0
     header_bytes: int = 0  # an upper bound, as issued

@@ -11,7 +11,7 @@ from layerpool.scheduler.demand import Demand
 from layerpool.scheduler.sequences import MAX_DECODE_ROW_TOKENS, Sequence
 
 SHORT_PROMPT_RATIO = 1.3
-"""Of the typical length. The chunks of shorter prompts are small, and overtake the others."""
+"""Of the typical length. The chunks of shorter prompts are small, and bypass the others."""
 PROMPT_LENGTH_WEIGHT = 0.05
 LONG_TRANSIT_WEIGHT = 0.2
 """Of the long prompts' transit, relative to that of the short ones, which sets their chunks."""
@@ -31,7 +31,7 @@ MIN_SUSPENSION_S, MAX_SUSPENSION_S = 5.0, 40.0
 """After a failed handover. It doubles with each failure, until a handover is complete."""
 SHORT_CONTINUATION_TOKENS, MAX_CONTINUATION_DELAY_S = 96, 2.0
 """Fewer tokens after a reused prefix take the decode route while the prompt route takes longer."""
-OVERTAKEN_QUEUE_RATIO = 4  # a short prompt waits for about 1 / this of the backlog
+BYPASS_QUEUE_RATIO = 4  # a short prompt waits for about 1 / this of the backlog
 MAX_PULL_S = 5.0
 """Owners pull a sequence's earlier entries on demand. One with more takes the decode route."""
 MIN_MOVED_TOKENS = 200
@@ -121,7 +121,7 @@ class PromptRoutePolicy:
         self._window_s = WINDOW_LATENCY_RATIO * self._transits_s[False]
         self._window_s += max(2 * stage_s, PACING_LEAD_S)
         queue_s = backlog.prefill_token_count * self._token_s
-        delay_s = self._round_trip_s + queue_s / OVERTAKEN_QUEUE_RATIO
+        delay_s = self._round_trip_s + queue_s / BYPASS_QUEUE_RATIO
         self._is_delayed = delay_s > MAX_CONTINUATION_DELAY_S
 
     def accepts_sequence(self, sequence: Sequence) -> bool:

@@ -13,8 +13,8 @@ from layerpool.scheduler.prompt_route import PromptRoutePolicy
 from layerpool.scheduler.queues import SequenceQueues
 from layerpool.scheduler.sequences import Sequence
 
-MAX_OVERTAKING_TOKEN_COUNT = 4096  # in a row
-OVERTAKING_LENGTH_RATIO = 4
+MAX_BYPASS_TOKEN_COUNT = 4096  # in a row
+BYPASS_LENGTH_RATIO = 4
 """A prompt this many times shorter than the one in progress gets up to half of the prefill."""
 OVERFLOW_RETURN_RATIO = 3
 """An overflowed sequence returns when the prompt route reaches it, if that is this much faster."""
@@ -22,7 +22,7 @@ OVERFLOW_RETURN_RATIO = 3
 
 class Selection(NamedTuple):
     sequence: Sequence
-    is_overtaking: bool = False  # a longer prompt is first in the order
+    is_bypassing: bool = False  # a longer prompt is first in the order
 
 
 class PrefillSelector:
@@ -37,7 +37,7 @@ class PrefillSelector:
         self._prompt_policy = prompt_policy
         self._prompt_cache = prompt_cache
         self._get_admissible_sequences = get_admissible_sequences
-        self._overtaking_token_count = 0  # that short prompts may take ahead of a long one
+        self._bypass_token_count = 0  # that short prompts may take ahead of a long one
 
     def select_sequence(self, batch: IssuedMicrobatch, is_batch: bool | None) -> Selection | None:
         """Return the next sequence to prefill in `batch`, if any.
@@ -53,7 +53,7 @@ class PrefillSelector:
         if batch.route is Route.DECODE:
             return self._select_on_decode_route(sequences, batch.budget.overflow_rate)
         candidates = [sequence for sequence in sequences if self._accepts_on_prompt_route(sequence)]
-        if batch.overtakes_replay:
+        if batch.bypasses_replay:
             candidates = [
                 sequence
                 for sequence in candidates
@@ -72,9 +72,9 @@ class PrefillSelector:
         return selection
 
     def record_tokens(self, selection: Selection, token_count: int) -> None:
-        credit = self._overtaking_token_count
-        credit += -token_count if selection.is_overtaking else token_count
-        self._overtaking_token_count = min(credit, MAX_OVERTAKING_TOKEN_COUNT)
+        credit = self._bypass_token_count
+        credit += -token_count if selection.is_bypassing else token_count
+        self._bypass_token_count = min(credit, MAX_BYPASS_TOKEN_COUNT)
 
     def _accepts_on_prompt_route(self, sequence: Sequence) -> bool:
         """Return whether the next chunk of `sequence` may take the prompt route.
@@ -105,10 +105,10 @@ class PrefillSelector:
             key=lambda sequence: (sequence.priority.service_class, sequence.unissued_count),
         )
         if (
-            shortest.unissued_count * OVERTAKING_LENGTH_RATIO <= first.unissued_count
-            and self._overtaking_token_count > 0
+            shortest.unissued_count * BYPASS_LENGTH_RATIO <= first.unissued_count
+            and self._bypass_token_count > 0
         ):
-            return Selection(shortest, is_overtaking=True)
+            return Selection(shortest, is_bypassing=True)
         return Selection(first)
 
     def _select_overflow(self, backlog: list[Sequence], rate: float) -> Sequence | None:
@@ -156,7 +156,7 @@ class PrefillSelector:
         if not candidates:
             return None
         first = min(candidates, key=lambda sequence: sequence.prefill_priority)
-        has_credit = self._overtaking_token_count > 0 or not is_short
+        has_credit = self._bypass_token_count > 0 or not is_short
         sequences = [
             sequence
             for sequence in candidates
@@ -169,7 +169,7 @@ class PrefillSelector:
         ]
         if not sequences:
             return None
-        is_overtaking = is_short and not self._prompt_policy.is_short_prompt(first)
+        is_bypassing = is_short and not self._prompt_policy.is_short_prompt(first)
         return Selection(
-            min(sequences, key=lambda sequence: sequence.prefill_priority), is_overtaking
+            min(sequences, key=lambda sequence: sequence.prefill_priority), is_bypassing
         )

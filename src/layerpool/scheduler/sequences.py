@@ -45,8 +45,8 @@ class Sequence:
     pending_token_id: int | None = None
     arrival_s: float = 0.0
     turn_start_s: float = 0.0  # of its last attachment, admission or loss of cache
-    is_short: bool = False  # its chunks overtake those of longer prompts; set at its admission
-    first_overtaker_id: int | None = None  # the next id when it first lacked memory as queue head
+    is_short: bool = False  # its chunks bypass those of longer prompts; set at its admission
+    first_bypass_id: int | None = None  # the next id when it first lacked memory as queue head
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.
     prefix: Prefix = ()
     prefix_length: int = 0

@@ -2,7 +2,7 @@
 
 A short frame enters the link's queue at once, as a TCP sender's window allows. Anything else is
 transmitted at a rate: its pacing rate, or its max-min fair share of the links on its path.
-A congested link has no room for short frames, and delays or drops every packet.
+A congested link has no capacity for short frames, and delays or drops every packet.
 """
 
 from __future__ import annotations

@@ -238,9 +238,9 @@ class Transport(asyncio.Transport):
         """Return the start of `TCP_INFO`. The host of a frozen process acknowledges packets."""
         blocked_pairs = self._network.blocked_pairs
         is_blocked = self.pipe.pair in blocked_pairs or self.peer.pipe.pair in blocked_pairs
-        is_silent = is_blocked or self.peer.is_closing()
+        is_unanswered = is_blocked or self.peer.is_closing()
         retransmission_count = max(
-            is_silent * (MAX_UNANSWERED_SEGMENT_COUNT + 1),
+            is_unanswered * (MAX_UNANSWERED_SEGMENT_COUNT + 1),
             self.pipe.retransmission_timer.count_timeouts(self._network.clock.now_s),
         )
         info = TcpInfo(

@@ -19,7 +19,7 @@ class StoreCapacity:
     """The latest measurement of a store's size, plus this process's writes that it may omit."""
 
     def __init__(self, remedy: str) -> None:
-        """`remedy` tells an operator how to make room."""
+        """`remedy` tells an operator how to free space."""
         self._remedy = remedy
         self._quota_bytes = MAX_QUOTA_BYTES
         self._used_bytes = 0

@@ -23,7 +23,10 @@ def create_put(encoded_key: str, value: bytes, lease_id: int = 0) -> Json:
 
 
 def _nest_operations(operations: list[Json]) -> list[Json]:
-    """etcd applies `--max-txn-ops` to each path through nested transactions, not to their sum."""
+    """Return `operations`, in nested transactions if they exceed `MAX_OPERATION_COUNT`.
+
+    etcd applies `--max-txn-ops` to each path through nested transactions, not to their sum.
+    """
     if len(operations) <= MAX_OPERATION_COUNT:
         return operations
     group_size = MAX_OPERATION_COUNT - MAX_NESTED_CONDITION_COUNT

@@ -130,7 +130,7 @@ class ChunkSender:
         self._opened_s = self._request_s = get_time_s()
 
     async def wait_for_grant(self, request: WeightRequest | CachePull, size_bytes: int) -> bool:
-        """Return whether the link has room. If not, the caller answers that it is busy."""
+        """Return whether the link has capacity. If not, the caller answers that it is busy."""
         self._request_s, traffic_class = get_time_s(), request.traffic_class
         if self._egress.is_preempted(traffic_class):
             return False

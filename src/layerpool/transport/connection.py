@@ -24,7 +24,7 @@ from layerpool.transport.tasks import align_delay_s
 MIN_FREEZE_DURATION_S = 3.0
 """After such a freeze of this process, a peer has half of the timeout to show that it is alive."""
 KEEP_ALIVE_INTERVAL_S = 1.0
-MAX_SILENT_INTERVAL_COUNT = 6
+MAX_IDLE_INTERVAL_COUNT = 6
 MAX_SEND_BUFFER_BYTES = 128 * 2**20
 MAX_UNRECORDED_BYTES = 64 * 2**10  # that a close omits from `Link.sent_bytes`, and the last frame
 SO_MAX_PACING_RATE = 47  # a Linux socket option that the socket module lacks
@@ -87,7 +87,7 @@ class Connection:
         self._acknowledged_bytes_at_loss: int | None = None
         self._pacing_rate = MAX_PACING_BYTES_PER_S
         self._max_kernel_backlog_bytes = 0
-        self._silent_interval_count = 0
+        self._idle_interval_count = 0
         self._has_frozen = False  # this process, in the last interval
         self._schedule_keep_alive()
 
@@ -140,7 +140,7 @@ class Connection:
 
     def restart_timeout(self) -> None:
         """Count the peer's silence from now on."""
-        self._silent_interval_count = 0
+        self._idle_interval_count = 0
 
     def send(self, message: Message, payloads: Sequence[Buffer] = ()) -> None:
         """Queue a frame. Frames for a closed connection are dropped; `receive` reports that."""
@@ -240,14 +240,14 @@ class Connection:
     def _send_keep_alive(self) -> None:
         # What is read right after a freeze may be as old as the freeze.
         is_peer_alive = self._reader.has_received and not self._has_frozen
-        self._silent_interval_count = 1 if is_peer_alive else self._silent_interval_count + 1
+        self._idle_interval_count = 1 if is_peer_alive else self._idle_interval_count + 1
         elapsed_s = asyncio.get_running_loop().time() - self._scheduled_s
         self._has_frozen = elapsed_s > MIN_FREEZE_DURATION_S
         if self._has_frozen:
-            self._silent_interval_count = MAX_SILENT_INTERVAL_COUNT // 2
+            self._idle_interval_count = MAX_IDLE_INTERVAL_COUNT // 2
         self._reader.has_received = False
         self._reader.set_low_water(1)  # so that a large frame on a slow link counts as activity
-        if self.is_closed or self._silent_interval_count > MAX_SILENT_INTERVAL_COUNT:
+        if self.is_closed or self._idle_interval_count > MAX_IDLE_INTERVAL_COUNT:
             self.close()
             return
         if not self._has_sent:

@@ -26,12 +26,12 @@ class CacheExpiry:
 
     def check_timeouts(self, node: WorkerNode, leader_connection: Connection | None) -> None:
         """Call this at each heartbeat."""
-        silence_s = get_boot_time_s() - self._message_boot_time_s
-        if silence_s < (CONNECTED_TIMEOUT_S if leader_connection else DISCONNECTED_TIMEOUT_S):
+        idle_s = get_boot_time_s() - self._message_boot_time_s
+        if idle_s < (CONNECTED_TIMEOUT_S if leader_connection else DISCONNECTED_TIMEOUT_S):
             return
         self._overdue_check_count += 1
         if self._overdue_check_count % MIN_CHECK_COUNT:
             return
-        has_freed = node.expire_entries(keeps_running=silence_s < RUNNING_SEQUENCE_TIMEOUT_S)
+        has_freed = node.expire_entries(keeps_running=idle_s < RUNNING_SEQUENCE_TIMEOUT_S)
         if has_freed and leader_connection:
             leader_connection.close()  # so that this leader no longer counts on the entries

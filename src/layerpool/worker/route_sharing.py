@@ -14,7 +14,7 @@ DECODE_BACKLOGS_S, DEFERRED_SHARES = (0.1, 0.3, 1.0, 1.3), (0.5, 0.15, 0.15, 0.0
 """Deferred rows get what the decodes can afford, because the leader issues no prefill meanwhile."""
 MAX_THROTTLED_SHARE = 0.15  # of deferred rows
 BACKGROUND_SLICE_S = 0.08
-"""Only between jobs can a short prompt overtake, or a cache grow for a waiting decode."""
+"""Only between jobs can a short prompt go first, or a cache grow for a waiting decode."""
 MAX_QUEUED_DECODE_S, MAX_DECODE_SLICE_S = 0.1, 0.25
 """A cutover cannot reroute a job, so a long one is sliced, and created only when it can start."""
 MAX_JOB_COUNT = 2

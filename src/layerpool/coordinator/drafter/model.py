@@ -113,5 +113,5 @@ def _extend_proposal(task: _Task, logits: Logits) -> bool:
     proposal.token_ids.extend(task.input_ids)
     proposal.levels.append(level)
     task.probability *= request.acceptance_ratios[level]
-    has_room = len(proposal.token_ids) < request.max_count
-    return has_room and task.probability >= request.min_probability
+    is_below_limit = len(proposal.token_ids) < request.max_count
+    return is_below_limit and task.probability >= request.min_probability

@@ -215,7 +215,7 @@ class LayoutManager:
     def _may_split(self, now_s: float, node_count: int) -> bool:
         """Return whether the pool is settled, and its load allows another pipeline.
 
-        The nodes of a new pipeline serve nothing until all have vacated and loaded layers.
+        The nodes of a new pipeline serve nothing until all have evacuated and loaded layers.
         """
         loads = [leader.load for leader in self._router.leaders.values()]
         stream_count = sum(load.running_count + load.waiting_count for load in loads)

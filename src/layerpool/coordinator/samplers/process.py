@@ -18,7 +18,7 @@ from layerpool.models.directory import ModelDirectory
 from layerpool.protocol.sampler_jobs import SamplerCommand, SamplerId, SamplerJob, SamplerResult
 from layerpool.transport.tasks import TaskSet, run_concurrently
 
-MAX_SILENCE_S = 20.0  # covers the start, and the indexing of a large vocabulary
+MAX_IDLE_S = 20.0  # covers the start, and the indexing of a large vocabulary
 MAX_FREEZE_S = 0.6
 """Of a process that neither answers, nor uses CPU time, nor waits for a processor or a disk."""
 
@@ -102,7 +102,7 @@ class SamplerProcess:
         try:
             await run_concurrently(
                 self._receive_results(process.stdout),
-                self._wait_for_silence(process.pid),
+                self._wait_until_unresponsive(process.pid),
                 return_when=asyncio.FIRST_COMPLETED,
             )
             has_exited = process.stdout.at_eof()
@@ -131,20 +131,20 @@ class SamplerProcess:
                     self._handle_results(results)
                     self._send_commands()
 
-    async def _wait_for_silence(self, pid: int) -> None:
+    async def _wait_until_unresponsive(self, pid: int) -> None:
         """Count intervals, so that a freeze of the whole machine is not taken for a silence."""
-        silence_s = freeze_s = cpu_s = 0.0
+        idle_s = freeze_s = cpu_s = 0.0
         with contextlib.suppress(psutil.NoSuchProcess):
             process = psutil.Process(pid)
-            while silence_s < MAX_SILENCE_S and freeze_s < MAX_FREEZE_S:
+            while idle_s < MAX_IDLE_S and freeze_s < MAX_FREEZE_S:
                 frame_count = self._frame_count
                 await asyncio.sleep(HEARTBEAT_INTERVAL_S)
                 if self._frame_count > frame_count:
-                    silence_s = freeze_s = 0.0
+                    idle_s = freeze_s = 0.0
                     continue
                 previous_cpu_s, cpu_s = cpu_s, sum(process.cpu_times()[:2])
                 is_active = cpu_s > previous_cpu_s or process.status() in _ACTIVE_STATUSES
-                silence_s += HEARTBEAT_INTERVAL_S
+                idle_s += HEARTBEAT_INTERVAL_S
                 freeze_s = 0.0 if is_active else freeze_s + HEARTBEAT_INTERVAL_S
 
     def _report_loss(self, cause: str, is_counted: bool = True) -> None:

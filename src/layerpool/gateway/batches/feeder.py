@@ -26,11 +26,11 @@ from layerpool.settings import PoolSettings
 from layerpool.store.capacity import MAX_BATCH_FRACTION
 from layerpool.store.interface import StoreUnavailableError
 
-# Of one key, for each pipeline. The leader starts lines while its cache has room for them.
+# Of one key, for each pipeline. The leader starts lines while its cache has space for them.
 MAX_QUEUED_LINE_COUNT = 64  # without a token
 MAX_STARTED_LINE_COUNT = 1024
 MAX_QUEUED_TOKEN_COUNT = 2**20  # in the prompts of the queued lines of one key
-ROOM_INTERVAL_S = 0.02
+CAPACITY_POLL_INTERVAL_S = 0.02
 LIMIT_INTERVAL_S = 0.25
 KEY_SIZE_INTERVAL_S = 5.0
 LINE_COST = 4 * REQUEST_COST  # of the event loop's time, with the start of its stream
@@ -93,7 +93,7 @@ class Feeder:
         call of a thread prepares all lines, because each costs iterations of the event loop.
         """
         async with self._locks[batch.key_id]:
-            await self._wait_for_room(batch.key_id)
+            await self._wait_for_capacity(batch.key_id)
             key, model = await self._api_keys.find_key(batch.key_id), self._registry.context.model
             assert key is not None  # a revoked key stays in the store
             results = await self._admissions.threads.run_call(
@@ -102,7 +102,7 @@ class Feeder:
             )
             for (line, requests), result in zip(lines, results, strict=True):
                 if isinstance(result, PreparedLine):
-                    await self._wait_for_room(key.id)
+                    await self._wait_for_capacity(key.id)
                     outcome = await self._admit_choices(key.id, result, len(requests))
                 else:
                     outcome = result
@@ -111,12 +111,12 @@ class Feeder:
                 else:
                     handle_line(line, requests + outcome, None)
 
-    async def _wait_for_room(self, key_id: str) -> None:
+    async def _wait_for_capacity(self, key_id: str) -> None:
         await self._api_keys.loop_shares.wait_for_time(key_id, LINE_COST)
-        while not self._has_room(key_id):
-            await asyncio.sleep(ROOM_INTERVAL_S)
+        while not self._has_capacity(key_id):
+            await asyncio.sleep(CAPACITY_POLL_INTERVAL_S)
 
-    def _has_room(self, key_id: str) -> bool:
+    def _has_capacity(self, key_id: str) -> bool:
         account = self._service.ledger.accounts.by_key[key_id]
         queue_limit = self._backend.get_max_queue_limit() or 0
         pipeline_count = max(queue_limit // self._settings.max_waiting_requests, 1)

@@ -73,7 +73,7 @@ class Admissions:
         if key.id in self._refused_key_ids:  # a retry at a limit costs no tokenization
             await self.check_admission(key, body.count_choices())
         encoded_records = await self._create_records(admission)
-        await self._backend.wait_for_silent_workers()
+        await self._backend.wait_for_unresponsive_workers()
         self._registry.check_model()
         self._registry.table.check_memory(key.id)
         is_background = isinstance(body, ResponseBody) and body.background
@@ -95,7 +95,7 @@ class Admissions:
 
     async def check_admission(self, key: ApiKey, choice_count: int = 1) -> None:
         """Raise the 429 or 503 with which any new request of `key` would be refused now."""
-        await self._backend.wait_for_silent_workers()
+        await self._backend.wait_for_unresponsive_workers()
         self._backend.select_pipeline()
         queue_limit = self._backend.get_queue_limit()
         admit = Admit(key.id, [], queue_limit=queue_limit, checked_choice_count=choice_count)

@@ -366,7 +366,7 @@ class _PoolPlanner:
             self.create_pipelines(taken, ready_count)
 
     def start_split(self, zone: str, may_fetch: bool) -> bool:
-        """Start to vacate the nodes of one more pipeline, and return whether there are any."""
+        """Start to evacuate the nodes of one more pipeline, and return whether there are any."""
         pipelines = self.active_pipelines
         members = self.filter_nodes(
             (name for pipeline in pipelines for name in self.list_useful_nodes(pipeline)), zone
@@ -397,13 +397,13 @@ class _PoolPlanner:
         return True
 
     def finish_moves(self, zone: str) -> None:
-        """Release the vacated nodes. Those of a split wait for each other, and form a pipeline."""
+        """Release evacuated nodes. Those of a split wait for each other, and form a pipeline."""
         leaving = self.list_leaving_nodes(zone)
-        vacated = [node for node in leaving if not self.nodes[node].owns_layers]
+        evacuated = [node for node in leaving if not self.nodes[node].owns_layers]
         is_enough = len(leaving) >= SHRINK_RATIO * self.get_pipeline_size(zone)
         is_split = is_enough and self.count_missing_pipelines(zone) > 0
-        if not (is_split and (vacated != leaving or self.create_pipelines(vacated, 1))):
-            self.release_nodes(vacated)
+        if not (is_split and (evacuated != leaving or self.create_pipelines(evacuated, 1))):
+            self.release_nodes(evacuated)
 
     def dissolve_pipelines(self) -> None:
         """Dissolve those that block a drain, and the slowest of each zone that has too many."""
@@ -426,7 +426,7 @@ class _PoolPlanner:
                 pipeline.is_dissolving &= not pipeline.is_ready
 
     def balance_pipelines(self, zone: str) -> None:
-        """Vacate one node of each of the fastest pipelines, if the slowest are far behind."""
+        """Evacuate one node of each of the fastest pipelines, if the slowest are far behind."""
         by_speed = sorted(
             self.list_pipelines(zone), key=lambda pipeline: self.sum_speeds(pipeline.nodes)
         )
@@ -438,8 +438,8 @@ class _PoolPlanner:
                 if node is not None and 2 * self.speeds[node] < high_speed - low_speed:
                     fast.leaving_nodes.append(node)
 
-    def vacate_remote_nodes(self, zone: str) -> None:
-        """Vacate the nodes of `zone` that serve in pipelines of others, if it has one itself."""
+    def evacuate_remote_nodes(self, zone: str) -> None:
+        """Evacuate the nodes of `zone` that serve in pipelines of others, if it has one itself."""
         if not (own_pipelines := self.list_pipelines(zone)):
             return
         for pipeline in self.active_pipelines:
@@ -484,7 +484,7 @@ class _PoolPlanner:
             ):
                 split_count += 1
                 continue
-            self.vacate_remote_nodes(zone)
+            self.evacuate_remote_nodes(zone)
             if not self.list_leaving_nodes(zone):
                 self.balance_pipelines(zone)
 

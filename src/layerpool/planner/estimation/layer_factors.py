@@ -30,7 +30,9 @@ class LayerFactors:
         if len(durations_s) > 1:
             typical_s = median_low(durations_s)
         elif sample.start_layer in {0, len(self.factors) - 1} - self.measured_layers:
-            typical_s = predicted_layer_s  # no second layer prices embedding and sampling
+            typical_s = (
+                predicted_layer_s  # no second layer gives the cost of embedding and sampling
+            )
         else:
             return 1.0
         previous_s = self.get_typical_layer_s(sample)

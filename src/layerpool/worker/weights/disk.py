@@ -56,7 +56,7 @@ class WeightDisk:
                 self.discard_download(layer)
 
     def accepts_layer(self, layer: int) -> bool:
-        """Return whether a file for `layer` is missing, and has room."""
+        """Return whether a file for `layer` is missing, and has space."""
         if layer in self.files.layers or layer == self._stored_layer or not self.files.is_writable:
             return False
         return layer in self.downloads or self._select_evictions(layer) is not None
@@ -141,11 +141,11 @@ class WeightDisk:
     def _select_evictions(self, layer: int) -> list[int] | None:
         rank = self._ranks[layer]
         reserve_bytes = PREFETCH_RESERVE_BYTES if rank > LOADED_RANK else HELD_LAYER_RESERVE_BYTES
-        room_bytes = min(
+        free_bytes = min(
             self.limit_bytes - self._get_used_bytes(),
             self.files.free_bytes - reserve_bytes - self._get_incomplete_bytes(),
         )
-        excess_bytes = self._get_size(layer) - room_bytes
+        excess_bytes = self._get_size(layer) - free_bytes
         return select_evictions(
             self._ranks, self._get_file_sizes(), excess_bytes, get_max_kept_rank(rank)
         )

@@ -23,10 +23,10 @@ class LinkFailure(NamedTuple):
     explanation: str
 
 
-class DetourPolicy:
-    """A detour is an order of stages that includes isolated nodes, and whose hops pass a test.
+class FallbackRoutePolicy:
+    """A fallback route is an order of stages with isolated nodes, whose hops pass a test.
 
-    Of a failed link with one end in the detour, the other end is excluded instead. One with both
+    Of a failed link with one end in the route, the other end is excluded instead. One with both
     ends in it enters `MemberTable.cut_links`, which the planner avoids.
     """
 
@@ -53,7 +53,7 @@ class DetourPolicy:
                 self._failures.pop(link, None)
                 self._members.cut_links.pop(link, None)
 
-    def update_detour(self, now_s: float) -> None:
+    def update_route(self, now_s: float) -> None:
         """Call this on each tick, and after each exclusion."""
         members = self._members
         if members.cut_links:
@@ -78,7 +78,7 @@ class DetourPolicy:
                 self._expire_failures(now_s)
                 return
             self.test = self._start_link_test(now_s, self._list_hops())
-            members.detour_start_s = self._shortage_start_s if is_outage else -math.inf
+            members.fallback_start_s = self._shortage_start_s if is_outage else -math.inf
         if self.test.is_finished(now_s):
             test, self.test = self.test, None
             self.record_test(now_s, test)
@@ -92,7 +92,7 @@ class DetourPolicy:
         return reachable != candidates and not self._members.can_hold_model(reachable)
 
     def _list_hops(self) -> list[Link]:
-        return [Link((a, b)) for a, b in pairwise(self._owners) if a != b]
+        return [Link(hop) for hop in pairwise(self._owners) if hop[0] != hop[1]]
 
     def _expire_failures(self, now_s: float) -> None:
         self._failures = {
@@ -102,7 +102,10 @@ class DetourPolicy:
         }
 
     def _admit_owners(self, now_s: float, is_outage: bool) -> None:
-        """A detour for a drain excludes no node, since the running plan may use it."""
+        """End the exclusions of the route's isolated owners.
+
+        A route for a drain excludes no node, since the running plan may use it.
+        """
         members = self._members
         admitted_names = sorted(filter(members.is_isolated, set(self._owners)))
         for name in admitted_names:
@@ -119,7 +122,11 @@ class DetourPolicy:
         """Exclude one end of each cut link again if no order of stages avoids them any more."""
         members = self._members
         memory_bytes = _get_memory_bytes(
-            [m for m in members.list_candidate_owners() if not members.is_isolated(m.name)]
+            [
+                member
+                for member in members.list_candidate_owners()
+                if not members.is_isolated(member.name)
+            ]
         )
         if self._find_owners(memory_bytes, members.cut_links):
             return

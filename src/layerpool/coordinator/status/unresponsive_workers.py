@@ -37,7 +37,7 @@ class Shortage:
     missed_names: set[str] = field(default_factory=set)  # that reported here, but not to it
 
 
-class SilenceFilter:
+class UnresponsiveWorkerFilter:
     def __init__(
         self,
         manifest: ModelManifest,
@@ -66,7 +66,7 @@ class SilenceFilter:
             )
         return replace(report, pipelines=pipelines, healths=healths)
 
-    async def wait_for_silent_workers(self, is_admitting: Callable[[], bool]) -> None:
+    async def wait_for_unresponsive_workers(self, is_admitting: Callable[[], bool]) -> None:
         """Return once a refusal cannot be due to a worker's freeze of up to 1 s."""
         await _poll_until(lambda: get_time_s() >= self._refusal_s or is_admitting())
 
@@ -114,10 +114,12 @@ class SilenceFilter:
             shortage = Shortage(led.leadership_revision, now_s)
         self._shortages[led.pipeline_id] = shortage
         memory_bytes = {name: self._get_usable_bytes(name, healths) for name in members.nodes}
-        silent_names = {
+        unresponsive_names = {
             name for name in members.nodes if name not in healths or healths[name].has_timed_out
         }
-        shortage.missed_names = set(filter(memory_bytes.get, shortage.missed_names | silent_names))
+        shortage.missed_names = set(
+            filter(memory_bytes.get, shortage.missed_names | unresponsive_names)
+        )
         if (
             shortage.missed_names
             and now_s - shortage.start_s < MAX_DISAGREEMENT_S
@@ -125,15 +127,17 @@ class SilenceFilter:
                 self._manifest, memory_bytes.values(), self._manifest.min_context_tokens
             )
         ):
-            for name in shortage.missed_names & silent_names:
+            for name in shortage.missed_names & unresponsive_names:
                 healths.pop(name, None)
             return True
         if shortage.is_confirmed:
             return False
-        if self._has_frozen_recently() and not silent_names.isdisjoint(self._responsive_names):
+        if self._has_frozen_recently() and not unresponsive_names.isdisjoint(
+            self._responsive_names
+        ):
             return True
         shortage.is_confirmed = True
-        if not silent_names.isdisjoint(healths):  # a disconnected worker has no entry
+        if not unresponsive_names.isdisjoint(healths):  # a disconnected worker has no entry
             self._refusal_s = now_s + REFUSAL_DELAY_S
         return False
 
