@@ -8,6 +8,6 @@ The remedy contradicts the cause, and that period is up to 24 hours.
 
 **Cause.** `_diagnose_absences` in `coordinator/status/diagnosis.py` has one remedy for every exclusion but a cut link.
 
-**Fix.** Open. A node with `memory_fault_count` above 1 needs a diagnosis of its own.
+**Fix.** A node with `memory_fault_count` above 1 has a diagnosis of its own.
 
-**Test.** `test_outage_remedy_for_faulty_memory_is_a_restart` in tests/promises/test_checksums_exclusion.py, an expected failure.
+**Test.** `test_outage_remedy_for_faulty_memory_is_a_restart` in tests/promises/test_checksums_exclusion.py.

@@ -119,8 +119,12 @@ async def test_slow_tokenizer_does_not_block_the_loop(gateway, session, path):
     await task
 
 
-async def test_client_that_reads_no_answer_is_disconnected(start_gateway, api_key):
-    gateway = await start_gateway(stall_timeout_s=0.5)
+@pytest.mark.parametrize(("stall_timeout_s", "body_timeout_s"), [(0.5, 60), (600, 0.5)])
+async def test_client_that_reads_no_answer_is_disconnected(
+    start_gateway, api_key, monkeypatch, stall_timeout_s, body_timeout_s
+):
+    monkeypatch.setattr("layerpool.gateway.endpoints.tokenization.BODY_TIMEOUT_S", body_timeout_s)
+    gateway = await start_gateway(stall_timeout_s=stall_timeout_s)
     manifest = gateway.model.manifest
     gateway.model.manifest = msgspec.structs.replace(manifest, max_context_tokens=2**17)
     async with create_session(api_key) as session:

@@ -11,10 +11,6 @@ pytestmark = pytest.mark.simulated
 start_pool = test_planned_moves.start_pool
 
 
-class WrongRemedyError(AssertionError):
-    pass
-
-
 def exclude_only_worker(start_pool):
     pool = start_pool([14])
     [worker] = pool.workers
@@ -34,10 +30,6 @@ def test_exclusion_ends_once_the_first_fault_has_expired(start_pool, monkeypatch
     complete_request(pool, 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=WrongRemedyError, reason="journal/bugs/faulty-memory-outage-remedy.md"
-)
 def test_outage_remedy_for_faulty_memory_is_a_restart(start_pool):
     pool, _ = exclude_only_worker(start_pool)
-    if "restart" not in (remedy := pool.get_status().outage.remedy):
-        raise WrongRemedyError(remedy)
+    assert "restart" in pool.get_status().outage.remedy

@@ -10,7 +10,9 @@ from layerpool.settings import Address
 from layerpool.transport import connection as connection_module
 from layerpool.transport import frame_cipher
 from layerpool.transport.frame_cipher import KEY_BYTES, FrameCipher
-from layerpool.transport.frames import PREFIX, ProtocolError
+from layerpool.transport.frame_reader import FrameReader
+from layerpool.transport.frames import PREFIX, ProtocolError, encode_frame
+from layerpool.transport.secure_transport import KEY_PREFIX, MAX_RECORD_BYTES
 from tests.transport.test_endpoint import TIMEOUT_S, server  # noqa: F401
 
 SECRET = b"a prompt's activations. "
@@ -89,6 +91,21 @@ async def test_a_large_frame_on_a_slow_link_counts_as_activity(relay, monkeypatc
     async with relay.connect() as connection:
         relay.part_bytes, relay.part_delay_s = 10_000, 0.05
         assert await echo_payload(connection, bytes(400_000)) == bytes(400_000)
+
+
+async def test_the_end_of_a_first_frame_is_not_taken_for_a_key(server):  # noqa: F811
+    accepted_reader = FrameReader()
+    listener = await server.endpoint._create_server(
+        lambda: accepted_reader, Address("127.0.0.1", 0)
+    )
+    async with listener, asyncio.timeout(TIMEOUT_S):
+        address = Address(*listener.sockets[0].getsockname())
+        transport, _ = await server.client._create_transport(address)
+        head_bytes = len(encode_frame(LocateWeights(1))[0])
+        payload = bytes(MAX_RECORD_BYTES - head_bytes) + KEY_PREFIX + bytes(KEY_BYTES)
+        with contextlib.closing(transport):
+            transport.writelines(encode_frame(LocateWeights(1), [payload]))
+            assert bytes((await accepted_reader.read_frame())[1]) == payload
 
 
 def test_both_ends_replace_the_key_after_the_same_frame(monkeypatch):

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 from aiohttp import HttpVersion11, web
@@ -139,17 +139,23 @@ async def start_response(
         await response.prepare(request)
 
 
-async def _write_data(request: web.Request, data: bytes) -> None:
-    """Disconnect a client that has stopped reading, and raise `ConnectionError`."""
-    response, timeout_s = request[_STARTED_RESPONSE], request.app[WRITE_TIMEOUT_S]
+@contextlib.asynccontextmanager
+async def limit_write_time(request: web.Request, timeout_s: float) -> AsyncIterator[None]:
+    """Disconnect the client after `timeout_s`, and raise `ConnectionError`."""
     try:
-        for start in range(0, len(data), MAX_WRITE_BYTES):
-            async with asyncio.timeout(timeout_s):
-                await response.write(data[start : start + MAX_WRITE_BYTES])
+        async with asyncio.timeout(timeout_s):
+            yield
     except TimeoutError:
         if request.transport is not None:
             request.transport.abort()
-        raise ConnectionAbortedError(f"the client has read nothing for {timeout_s:g} s") from None
+        raise ConnectionAbortedError(f"the client has not read within {timeout_s:g} s") from None
+
+
+async def _write_data(request: web.Request, data: bytes) -> None:
+    """Disconnect a client that has stopped reading, and raise `ConnectionError`."""
+    for start in range(0, len(data), MAX_WRITE_BYTES):
+        async with limit_write_time(request, request.app[WRITE_TIMEOUT_S]):
+            await request[_STARTED_RESPONSE].write(data[start : start + MAX_WRITE_BYTES])
 
 
 def _get_max_idle_s(request: web.Request) -> float | None:

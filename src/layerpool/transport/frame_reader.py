@@ -46,6 +46,10 @@ class FrameReader(asyncio.BufferedProtocol):
         self._error: Exception | None = None
         self._changed = asyncio.Event()
 
+    @property
+    def is_between_frames(self) -> bool:
+        return not (self._missing_part or self._staged_bytes)
+
     async def wait_for_transport(self) -> asyncio.Transport:
         while not (self._transport or self._error):
             self._changed.clear()

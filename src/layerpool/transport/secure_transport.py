@@ -53,7 +53,7 @@ class SecureTransport(asyncio.Transport, asyncio.Protocol):
                 self._tls.do_handshake()
                 self._cancel_handshake_timer()
                 self.reader.connection_made(self)
-            while (record := self._tls.read(MAX_RECORD_BYTES)) and not _is_key_record(record):
+            while (record := self._tls.read(MAX_RECORD_BYTES)) and not self._is_key_record(record):
                 self.reader.add_bytes(record)
         except ssl.SSLWantReadError:
             self._flush_records()
@@ -72,6 +72,10 @@ class SecureTransport(asyncio.Transport, asyncio.Protocol):
         if self._handshake_timer:
             self._handshake_timer.cancel()
             self._handshake_timer = None
+
+    def _is_key_record(self, record: bytes) -> bool:
+        is_key = len(record) == len(KEY_PREFIX) + KEY_BYTES and record.startswith(KEY_PREFIX)
+        return is_key and self.reader.is_between_frames
 
     def _handle_last_record(self, record: bytes) -> None:
         if not record:  # the peer has closed its TLS session
@@ -130,7 +134,3 @@ class SecureTransport(asyncio.Transport, asyncio.Protocol):
 
     def abort(self) -> None:
         self._socket.abort()
-
-
-def _is_key_record(record: bytes) -> bool:
-    return len(record) == len(KEY_PREFIX) + KEY_BYTES and record.startswith(KEY_PREFIX)

@@ -216,7 +216,14 @@ def _diagnose_absences(
             f"Workers cannot reach each other: {_join_explanations(isolated)}.",
             LINK_REMEDY,
         )
-    if unreliable := [node for node in excluded if node.name not in isolated_names]:
+    connected = [node for node in excluded if node.name not in isolated_names]
+    if faulty := [node for node in connected if node.memory_fault_count > 1]:
+        yield Diagnosis(
+            "workers_excluded",
+            f"Workers are excluded: {_join_explanations(faulty)}.",
+            "Repair the memory of those desktops, and restart their workers.",
+        )
+    if unreliable := [node for node in connected if node not in faulty]:
         yield Diagnosis(
             "workers_excluded",
             f"Workers keep failing: {_join_explanations(unreliable)}.",

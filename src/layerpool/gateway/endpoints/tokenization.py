@@ -10,8 +10,8 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from layerpool.gateway.bodies import read_json_object, reserve_body
-from layerpool.gateway.delayed_response import send_json
+from layerpool.gateway.bodies import BODY_TIMEOUT_S, read_json_object, reserve_body
+from layerpool.gateway.delayed_response import limit_write_time, send_json
 from layerpool.gateway.http import ParameterError, convert_fields
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.openai.parameters import (
@@ -56,6 +56,12 @@ def _decode_tokens(token_ids: list[int], model: Model) -> str:
     return model.tokenizer.decode(token_ids)
 
 
+async def _send_answer(request: web.Request, answer: object) -> web.StreamResponse:
+    """Send `answer` within the time limit of an upload, since it too holds the body budget."""
+    async with limit_write_time(request, BODY_TIMEOUT_S):
+        return await send_json(request, answer)
+
+
 class TokenizationApi:
     def __init__(self, admissions: Admissions, model: Model) -> None:
         self._admissions = admissions
@@ -79,7 +85,7 @@ class TokenizationApi:
             call = partial(_tokenize_body, body, self._model)
             token_ids = await self._admissions.run_tokenizer(request[API_KEY], call)
             sizes = {"count": len(token_ids), "max_model_len": manifest.max_context_tokens}
-            return await send_json(request, sizes | {"tokens": token_ids})
+            return await _send_answer(request, sizes | {"tokens": token_ids})
 
     async def _detokenize_prompt(self, request: web.Request) -> web.StreamResponse:
         manifest = self._model.manifest
@@ -92,4 +98,4 @@ class TokenizationApi:
                 raise ParameterError("tokens", problem, "context_length_exceeded")
             call = partial(_decode_tokens, body.tokens, self._model)
             text = await self._admissions.run_tokenizer(request[API_KEY], call)
-            return await send_json(request, {"prompt": text})
+            return await _send_answer(request, {"prompt": text})
