@@ -44,6 +44,7 @@ def list_faults(suite, pool, generator):
     link_methods = faults.LINK_METHODS if pool.has_link_control else ()
     outages = [
         partial(outage_faults.inject_store_errors),
+        partial(outage_faults.delay_store_calls),
         partial(outage_faults.advance_days),
         partial(outage_faults.lose_workers_and_ledger),
         *(

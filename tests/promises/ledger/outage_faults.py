@@ -30,6 +30,15 @@ async def inject_store_errors(pool, load):
     (pool.hook_directory / "errors").unlink()
 
 
+async def delay_store_calls(pool, load):
+    """Polls, streams, cancellations and deletions of many responses race in a slow store."""
+    await start_faulty_load(pool, load)
+    load.start_clients(24, run_background_response, await load.add_key("races"), 600)
+    (pool.hook_directory / "delays").touch()
+    await asyncio.sleep(faults.LONG_HOLD_S)
+    (pool.hook_directory / "delays").unlink()
+
+
 async def repeat_freezes(pool, load):
     """Each freeze lasts about as long as the lease, and hits the coordinator that writes."""
     await start_faulty_load(pool, load)

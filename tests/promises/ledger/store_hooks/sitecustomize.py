@@ -2,6 +2,7 @@
 
 `trigger.json` stops the first process whose commit matches it, and is renamed to `fired-HOST`.
 While `errors` exists, calls fail as after a timeout: a commit is dropped, applied or delayed.
+While `delays` exists, calls are slow, so that concurrent changes share a commit or pass a read.
 The target of the link `clock-offset` is the seconds by which the wall clock is ahead.
 """
 
@@ -22,7 +23,7 @@ from layerpool.store.sqlite import SqliteStore
 
 DIRECTORY, HOST = Path(os.environ["PROMISES_HOOK_DIRECTORY"]), os.environ["PROMISES_HOST"]
 COMMIT_ERROR_PROBABILITY, READ_ERROR_PROBABILITY = 0.05, 0.01
-MAX_COMMIT_DELAY_S = 2.0
+MAX_COMMIT_DELAY_S, MAX_CALL_DELAY_S = 2.0, 0.15
 delayed_commits = set()
 
 
@@ -38,6 +39,11 @@ def stop_at_trigger(moment, puts, deletes):
 
 def is_error_due(probability):
     return random.random() < probability and (DIRECTORY / "errors").exists()
+
+
+async def delay_call():
+    if (DIRECTORY / "delays").exists():
+        await asyncio.sleep(MAX_CALL_DELAY_S * random.random() ** 2)
 
 
 def wrap_commit(commit):
@@ -61,6 +67,7 @@ def wrap_commit(commit):
             raise StoreUnavailableError(f"injected timeout of a commit that was {outcome}")
         revision = await commit(*arguments, **options)
         stop_at_trigger("after", puts, deletes)
+        await delay_call()
         return revision
 
     return commit_with_faults
@@ -70,7 +77,10 @@ def wrap_read(read):
     async def read_with_faults(*arguments, **options):
         if is_error_due(READ_ERROR_PROBABILITY):
             raise StoreUnavailableError("injected timeout of a read")
-        return await read(*arguments, **options)
+        await delay_call()
+        result = await read(*arguments, **options)
+        await delay_call()
+        return result
 
     return read_with_faults
 
