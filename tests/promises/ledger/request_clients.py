@@ -9,6 +9,7 @@ from tests.promises.history import get_time_s
 from tests.promises.ledger.client import CALL_TIMEOUT_S, RETRY_DELAY_S, require_promise
 
 GRANT_TOKEN_COUNT = 256
+STOP_TOKEN_COUNT, SYLLABLE_TOKEN_IDS = 2, range(256, 416)
 SILENCE_TIMEOUT_S = 3.0
 SLOT_MARGIN_S = 1.0  # by which a client may read a chunk after the pool has released its slot
 LIMIT_CODES = ("concurrency_limit_exceeded", "daily_token_limit_exceeded", "daily_tokens_reserved")
@@ -60,10 +61,18 @@ class Stream:
             indexes[choice["index"]] += 1
         is_done = bool(reply.events) and reply.events[-1][1] == "[DONE]"
         for chunks in self.choices if is_done else ():
-            is_whole = self.may_be_shortened or len(chunks) == self.body["max_tokens"]
-            has_end = chunks and chunks[-1]["choices"][0]["finish_reason"] == "length"
-            require_promise(is_whole and has_end, "P2", f"an early [DONE]: {reply}")
+            self._check_end([chunk["choices"][0] for chunk in chunks], reply)
         return is_done
+
+    def _check_end(self, choices, reply):
+        stop_flags = [x["token_ids"][0] in self.body["stop_token_ids"] for x in choices]
+        require_promise(choices and not any(stop_flags[:-1]), "P2", f"a wrong length: {reply}")
+        is_whole = (
+            stop_flags[-1] or self.may_be_shortened or len(choices) == self.body["max_tokens"]
+        )
+        has_reason = choices[-1]["finish_reason"] == ("stop" if stop_flags[-1] else "length")
+        require_promise(is_whole and has_reason, "P2", f"an early [DONE]: {reply}")
+        self.load.client.counts["stopped choices"] += stop_flags[-1]
 
     async def resume_stream(self, silence_s):
         """Return the reply, and whether the stream has ended."""
@@ -91,6 +100,10 @@ async def run_stream(load, key, max_tokens=400, prompt_count=30, url=None, max_c
     prompt_count = generator.randint(prompt_count // 2, prompt_count)
     body = create_completion_body(generator, prompt_count, generator.randint(1, max_tokens))
     body |= {"stream": True, "n": generator.choice([1, 1, max_choice_count])}
+    # A stream that ends before its grant shows whether a lost grant is refunded.
+    body["stop_token_ids"] = generator.sample(
+        SYLLABLE_TOKEN_IDS, generator.choice([0, STOP_TOKEN_COUNT])
+    )
     silence_s = generator.choice([SILENCE_TIMEOUT_S, SILENCE_TIMEOUT_S, CALL_TIMEOUT_S])
     first = reply = await client.send_call(
         "POST", "/v1/completions", key.secret, url, silence_s, json=body
