@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -14,8 +15,10 @@ import pytest
 
 from layerpool.client import AsyncClient
 from layerpool.models.reference import generate_reference
+from layerpool.settings import DEFAULT_HTTP_PORT
 from layerpool.testbed.bench import run_bench
 from layerpool.testbed.demo import DEMO_SCENARIO
+from layerpool.testbed.hosts.network import LOOPBACK_ADDRESS, PORT_BLOCK_SIZE
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.records import StreamRecord, read_lines, write_lines
@@ -50,6 +53,16 @@ def run_up(state_directory):
         assert process.wait() == 0
 
 
+@pytest.fixture
+def reserved_default_ports():
+    """Make `up` select random ports, since another test's `up` can take its default ones."""
+    with socket.socket() as reservation:
+        with contextlib.suppress(OSError):  # that test has reserved them
+            reservation.bind((LOOPBACK_ADDRESS, DEFAULT_HTTP_PORT + PORT_BLOCK_SIZE - 1))
+        yield
+
+
+@pytest.mark.usefixtures("reserved_default_ports")
 async def test_up_survives_a_killed_worker_and_keeps_its_state(tmp_path):
     with run_up(tmp_path / "state") as first:
         url = first["coordinators"]["coordinator-0"]["url"]
