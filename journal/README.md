@@ -118,6 +118,7 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [Congested links in the simulator](simulated-packet-loss.md)
 - [Warm-up of a benchmark run](warm-up.md)
 - [The throughput checks that 2948b58 deleted](throughput-tests.md)
+- [Test tiers, and the duration of CI](test-tiers.md)
 - [The simulator's check of prompt caches omits the release delay](prompt-cache-check-and-release-delay.md)
 
 ## Checks and reviews
