@@ -5,7 +5,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -15,18 +14,26 @@ import pytest
 
 from layerpool.client import AsyncClient
 from layerpool.models.reference import generate_reference
-from layerpool.settings import DEFAULT_HTTP_PORT
 from layerpool.testbed.bench import run_bench
 from layerpool.testbed.demo import DEMO_SCENARIO
-from layerpool.testbed.hosts.network import LOOPBACK_ADDRESS, PORT_BLOCK_SIZE
+from layerpool.testbed.hosts.network import PORT_BLOCK_SIZE
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.records import StreamRecord, read_lines, write_lines
+from tests.coordinator.command_pool import find_free_ports
 
 pytestmark = pytest.mark.multiprocess
 
 LAYERPOOL = [sys.executable, "-m", "layerpool"]
 REQUEST = {"prompt": [1, 2, 3], "seed": 7, "max_tokens": 8, "temperature": 1, "ignore_eos": True}
+UP_SCRIPT = """
+from layerpool.cli.main import main
+from layerpool.testbed import up
+from layerpool.testbed.hosts import network
+assert up.DEFAULT_HTTP_PORT and network._PORT_RANGE
+up.DEFAULT_HTTP_PORT, *network._PORT_RANGE = {ports}
+main()
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -43,7 +50,13 @@ async def generate_tokens(urls, api_key, model):
 
 @contextlib.contextmanager
 def run_up(state_directory):
-    command = [*LAYERPOOL, "up", "--worker-count", "2", "--state-directory", state_directory]
+    """Its saved ports must still be free at a restart, so no other test's pool may draw them."""
+    command = LAYERPOOL
+    if not state_directory.exists():
+        first_ports = [find_free_ports(3 * PORT_BLOCK_SIZE) for _ in range(2)]
+        ports = [port + index * PORT_BLOCK_SIZE for port in first_ports for index in range(3)]
+        command = [sys.executable, "-c", UP_SCRIPT.format(ports=ports)]
+    command = [*command, "up", "--worker-count", "2", "--state-directory", state_directory]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert process.stdout.readline().startswith("Serving")
@@ -53,16 +66,6 @@ def run_up(state_directory):
         assert process.wait() == 0
 
 
-@pytest.fixture
-def reserved_default_ports():
-    """Make `up` select random ports, since another test's `up` can take its default ones."""
-    with socket.socket() as reservation:
-        with contextlib.suppress(OSError):  # that test has reserved them
-            reservation.bind((LOOPBACK_ADDRESS, DEFAULT_HTTP_PORT + PORT_BLOCK_SIZE - 1))
-        yield
-
-
-@pytest.mark.usefixtures("reserved_default_ports")
 async def test_up_survives_a_killed_worker_and_keeps_its_state(tmp_path):
     with run_up(tmp_path / "state") as first:
         url = first["coordinators"]["coordinator-0"]["url"]
