@@ -31,9 +31,11 @@ def list_marked_tiers(item):
 
 
 def select_default_tier(item):
-    if PROCESS_FIXTURES.intersection(item.fixturenames):
+    directory_name = item.path.relative_to(TESTS_DIRECTORY).parts[0]
+    # tests/simulation has a `start_pool` of its own, in virtual time.
+    if directory_name != "simulation" and PROCESS_FIXTURES.intersection(item.fixturenames):
         return "multiprocess"
-    return DIRECTORY_TIERS.get(item.path.relative_to(TESTS_DIRECTORY).parts[0], "unit")
+    return DIRECTORY_TIERS.get(directory_name, "unit")
 
 
 def assign_tier(item):

@@ -13,7 +13,7 @@ from layerpool.desktop.generation_file import GENERATION_FILE_NAME
 from tests.coordinator.command_pool import COMMAND, TIMEOUT_S
 from tests.coordinator.witnessed_pool import OUTDATED_TEXT, WitnessedPool
 
-pytestmark = pytest.mark.multiprocess
+pytestmark = [pytest.mark.multiprocess, pytest.mark.long_running]
 
 RUN_UNTIL_STEP = (
     "from tests.coordinator.crashing_process import schedule_kill; schedule_kill({}); "
