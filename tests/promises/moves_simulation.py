@@ -57,7 +57,14 @@ STOP_TOLERANCE_S = 2.0
 LARGE_SIZES = {"LAYER_BYTES": 800_000, "ENTRY_BYTES": 2048}  # each copy then takes seconds
 MIN_LINK_BYTES_PER_S = 2e5  # a slower link can fail the peer tests, and then counts as cut
 ADMISSION_DELAY_S = 15.0  # after a fault that may justify a refusal
-DISRUPTIVE_FAULTS = ("restart_empty", "reset_connections", "isolate", "cut_link", "slow_link")
+DISRUPTIVE_FAULTS = (
+    "restart_empty",
+    "reset_connections",
+    "isolate",
+    "isolate_switch",
+    "cut_link",
+    "slow_link",
+)
 
 
 def is_large(seed):
@@ -81,6 +88,7 @@ class AimedInjector(FaultInjector):
         ]
         self.worker_faults = [
             *self.procedures,
+            self.isolate_switch,
             *(self.kill, self.freeze, self.freeze, self.isolate, self.cut_link, self.flip_bit),
             *(self.reset_connections, self.damage_files, self.cancel_procedure),
         ]
@@ -199,6 +207,13 @@ class AimedInjector(FaultInjector):
     def isolate(self, machine):
         others = [name for name in [*self._pool.machines, STORE_HOST] if name != machine.name]
         return self._mark_absent(machine, self._block_links([machine.name], others))
+
+    def isolate_switch(self, machine):
+        """Half of the workers go, and can return with their cache during the replay."""
+        pool = self._pool
+        group = {machine, *self._random.sample(pool.workers, len(pool.workers) // 2)}
+        undo_functions = [self.isolate(x) for x in pool.workers if x in group]
+        return lambda: [undo() for undo in undo_functions]
 
     def cut_link(self, machine):
         peer = self._random.choice([other for other in self._pool.workers if other is not machine])
