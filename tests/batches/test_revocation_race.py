@@ -3,8 +3,6 @@
 import asyncio
 from types import SimpleNamespace
 
-import pytest
-
 from layerpool.gateway.batches import run
 from tests.batches.client import create_lines
 from tests.gateway.events import read_json
@@ -14,7 +12,6 @@ from tests.gateway.key_client import count_open_streams
 LINE_COUNT = 3
 
 
-@pytest.mark.xfail(strict=True, reason="the lines' 401s count as their own errors")
 async def test_batch_fails_if_its_lines_end_between_two_collections(
     user, gateway, admin_session, monkeypatch
 ):

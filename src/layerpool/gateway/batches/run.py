@@ -133,6 +133,8 @@ class BatchRun:
         try:
             while self._find_ending() is None and (self._lines or not admissions.done()):
                 await asyncio.sleep(COLLECTION_INTERVAL_S)
+                if self._find_ending() is not None:  # the lines' errors may be its effect
+                    break
                 if admissions.done():
                     admissions.result()
                 lines = [
