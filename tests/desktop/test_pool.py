@@ -100,9 +100,9 @@ def test_rolling_restart_loses_no_stream(start_pool, monkeypatch, tmp_path):
 
 
 def test_idle_pool_uses_almost_no_cpu(local_pool):
-    """A busy loop exceeds the bound in every window.
+    """A loaded virtual machine can triple every process's CPU time for a while.
 
-    An idle pool exceeds it in some: a loaded virtual machine can triple all processes' CPU time.
+    So each window must stay below three times the bound, and one below the bound itself.
     """
     pool = local_pool
     with create_load(pool):
@@ -113,6 +113,7 @@ def test_idle_pool_uses_almost_no_cpu(local_pool):
     for _ in range(36):
         time.sleep(5)
         cpu_percents = {host: process.cpu_percent() for host, process in processes.items()}
+        assert max(cpu_percents.values()) < 3 * 15, cpu_percents
         if max(cpu_percents.values()) < 15:
             break
     assert max(cpu_percents.values()) < 15, cpu_percents
