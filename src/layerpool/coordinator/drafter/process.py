@@ -52,6 +52,8 @@ class DraftProcess:
         decoder = msgspec.msgpack.Decoder(list[DraftResult])
         try:
             while True:
+                if process.stdin.is_closing():  # uvloop would raise RuntimeError
+                    raise BrokenPipeError("the draft process has exited")
                 process.stdin.write(encode_frame([job]))
                 prefix = await process.stdout.readexactly(LENGTH_PREFIX.size)
                 frame = await process.stdout.readexactly(*LENGTH_PREFIX.unpack(prefix))

@@ -96,7 +96,8 @@ class SamplerProcess:
             self._report_loss(f"cannot start: {error}")
             return
         assert process.stdin is not None and process.stdout is not None
-        process.stdin.write(self._first_frame)
+        if not process.stdin.is_closing():  # uvloop would raise RuntimeError
+            process.stdin.write(self._first_frame)
         self._input, self._frame_count = process.stdin, 0
         self._send_commands()
         try:
