@@ -60,7 +60,7 @@ answers an administrator's download for a key that was just revoked with 403 ins
 
 ## Runs
 
-The machine's 32 cores were shared, with load averages of 70 to 90 where sampled. Three or four pools ran at once on five cores.
+The machine's 32 cores were shared, with load averages of 18 to 93 where sampled. Three or four pools ran at once on five cores.
 
 | Commit | Seed | Suites | Faults | Tokens | Broken promises |
 | --- | --- | --- | --- | --- | --- |
@@ -71,6 +71,8 @@ The machine's 32 cores were shared, with load averages of 70 to 90 where sampled
 | b558c4c0 | 7 | `failover --coordinators 5` | 15 | 247,637 | None |
 | b558c4c0 | 11 to 13 | The slow store, on etcd and SQLite | 6 | 212,499 | None |
 | d85ab75a | 8 | All | 59 | 929,509 | Finding 6 |
+| 34e6f8b2 | 9 | All | 57 | 924,265 | None; two reports were the check's errors |
+| **75d2ca69, final** | 10 | All, in 12 minutes | 59 | 969,617 | None; four reports were the check's errors |
 | beb1c1be, b558c4c0 | 71001, 71002 | `python -m tests.promises run`, with the kinds that aim at the ledger | 60 | 129,162 | None |
 
 When the ledger's coordinator failed, the slowest admission of a burst on the others mostly took 4 to 6 s, and at most 13.5 s. If its successor failed too, that was 8 to 11 s.
@@ -81,6 +83,18 @@ Seeds 1 to 5 also reported violations that were the check's own errors, and it w
 - A 507 on a full disk, an empty partial file after a restore, and a 429 for 1,200 choices in a queue of 1,024 are all documented.
 - A client waited 30 s for a frozen coordinator's status, which counted as a pause. Another gave up connecting after 1 s, on two healthy coordinators at once.
 - Seed 3 ran with a missing import.
+
+### The reports of seeds 9 and 10
+
+Both runs exited with 1. The final run has 85,661 calls, 6,555 streams and 24,082 lines of batches.
+
+| Report | Evidence | Correction |
+| --- | --- | --- |
+| Four or five streams at a concurrency limit of 3, once in each seed | The coordinator's request log has at most three at once. The busy client read their last chunks 2 to 7 s after their completion. | It reads buffered lines without yielding to its event loop. |
+| Four streams at that limit, in seed 9 | One was on a coordinator that was cut off for 20 s, whose slots end after 8 s. | A stream's interval ends at a gap above 8 s. |
+| A completed batch lacks results, and its key's usage differs at two audits, in seed 10 | The batch ended while the backup command ran. Its download then came from the restored pool, in which it was unfinished, as documented. The check gave that batch up, so its results and usage are unverified. | After a restore, the client waits for the end again. |
+
+After these corrections only the three affected faults ran again, without a report. The whole check was not repeated, and no other tester has read the corrections.
 
 ## Does the check notice a bug?
 

@@ -160,13 +160,17 @@ async def follow_batch(load, key, batch_id, lines, replies):
             await asyncio.sleep(1)
 
     async def read_results():
-        await load.poll_object(path, key, final_replies := [], is_final_batch)
-        replies.extend(final_replies)
-        check_batch_views(client, replies)
-        batch = replies[-1].decode_body()
-        files = {
-            x: await download_file(load, key, batch[f"{x}_file_id"]) for x in ("output", "error")
-        }
+        restore_count = None
+        while restore_count != len(client.restore_times_s):  # a restore can take the end back
+            restore_count = len(client.restore_times_s)
+            await load.poll_object(path, key, final_replies := [], is_final_batch)
+            replies.extend(final_replies)
+            check_batch_views(client, replies)
+            batch = replies[-1].decode_body()
+            files = {
+                name: await download_file(load, key, batch[f"{name}_file_id"])
+                for name in ("output", "error")
+            }
         for name, reply in downloads:
             is_prefix = files[name].startswith(reply.body) and reply.body[-1:] in (b"", b"\n")
             if client.is_ordered(reply, replies[-1]):

@@ -184,7 +184,12 @@ class Client:
 
 
 async def _read_events(response, reply, silence_s):
-    while line := await asyncio.wait_for(response.content.readline(), silence_s):
-        if line.startswith(b"data: ") and line.endswith(b"\n"):
+    """Buffered lines cost no iteration of the event loop, so a busy client does not lag."""
+    while True:
+        async with asyncio.timeout(silence_s):
+            line = await response.content.readline()
+        if not line.endswith(b"\n"):
+            return
+        if line.startswith(b"data: "):
             data = line[6:].strip()
             reply.events.append((get_time_s(), "[DONE]" if data == b"[DONE]" else json.loads(data)))

@@ -8,7 +8,7 @@ from functools import partial
 from tests.promises.history import get_time_s
 from tests.promises.ledger.client import CALL_TIMEOUT_S, RETRY_DELAY_S, require_promise
 
-GRANT_TOKEN_COUNT = 256
+GRANT_TOKEN_COUNT, GATEWAY_TIMEOUT_S = 256, 8.0
 STOP_TOKEN_COUNT, SYLLABLE_TOKEN_IDS = 2, range(256, 416)
 SILENCE_TIMEOUT_S = 3.0
 SLOT_MARGIN_S = 1.0  # by which a client may read a chunk after the pool has released its slot
@@ -31,6 +31,16 @@ def record_refusal(load, key, reply, prompt_count, output_count):
         is_limited = reply.status == 429 and key.settings and reply.error_code in LIMIT_CODES
         require_promise(is_limited or reply.ending != "complete", "admission", f"refused: {reply}")
     load.client.counts[f"refusals {reply.status}"] += 1
+
+
+def record_slot_interval(key, reply, times_s):
+    """A request loses its slot if its gateway fails for `GATEWAY_TIMEOUT_S`."""
+    end_s = reply.answered_s
+    for time_s in times_s:
+        if time_s - end_s > GATEWAY_TIMEOUT_S:
+            break
+        end_s = time_s
+    key.intervals.append((reply.answered_s, end_s - SLOT_MARGIN_S, reply.request_id))
 
 
 class Stream:
@@ -115,10 +125,7 @@ async def run_stream(load, key, max_tokens=400, prompt_count=30, url=None, max_c
     stream = Stream(load, key, body)
     stream.request_id, stream.last_url = reply.request_id, reply.url
     is_done, is_reserved = stream.add_chunks(reply, [-1] * body["n"]), bool(reply.events)
-    if stream.times_s:
-        key.intervals.append(
-            (reply.answered_s, stream.times_s[-1] - SLOT_MARGIN_S, reply.request_id)
-        )
+    record_slot_interval(key, reply, stream.times_s)
     while not is_done and reply.error_code not in LIMIT_CODES:
         require_promise(reply.status != 200 or not reply.error_code, "P4", f"an error: {reply}")
         is_reserved &= reply.status != 200 or reply.url in load.faulty_urls
