@@ -117,14 +117,16 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [One simulator for faults and for performance](simulator.md)
 - [Congested links in the simulator](simulated-packet-loss.md)
 - [Warm-up of a benchmark run](warm-up.md)
-- [The throughput checks that 2948b58 deleted](throughput-tests.md)
 - [Test tiers, and the duration of CI](test-tiers.md)
+- [The throughput checks that 2948b58 deleted](throughput-tests.md)
 - [The simulator's check of prompt caches omits the release delay](prompt-cache-check-and-release-delay.md)
 
 ## Checks and reviews
 
 - [The promise check](promise-check.md)
 - [Checking the request ledger](ledger-checks.md)
+- [The final check of the ledger, batches and store generations](final-check-ledger.md)
+- [The final check of moves, links, checksums and speculation](final-check-moves.md)
 - [Upgrades from 0.1.0 and 0.2.0](upgrade-check.md)
 - [Resources in a soak](soak.md)
 - [A new user's trial](new-user-trial.md)
@@ -144,3 +146,4 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [Figures of 0.3.0](figures-0.3.0.md)
 - [What the fixes of 0.4.0 cost the main job](figures-0.4.0.md)
 - [Baselines of release 0.4.0 with the new warm-up](baselines-0.4.0.md)
+- [Figures of 0.5.0](figures-0.5.0.md)

@@ -63,7 +63,8 @@ The throughput is always too high. With two workers, the coordinator and the cli
 The fourth pool needed 100 s to settle: 32, 38, 41, 42, 45 and then 52 tokens/s in periods of 20 s.
 
 Three runs with new loads were to confirm the rule, and **did not**. The load average rose to 66, and another program was seen on a worker's core, at a higher priority. In the first, one row's probe went from 1.8 to 4.8 ms, and the throughput
-fell from 41 to 24 tokens/s in mid-run. The ratios were 2.20, 2.21 and 0.44 (1.7B); 1.47, 1.41 and 0.88 (135M); and 1.48, 1.72 and 0.20 (360M). All three pools ended with a prompt route, and had speculation on. They need repeating on reserved cores.
+fell from 41 to 24 tokens/s in mid-run. The ratios were 2.20, 2.21 and 0.44 (1.7B); 1.47, 1.41 and 0.88 (135M); and 1.48, 1.72 and 0.20 (360M). All three pools ended with a prompt route, and had speculation on. On reserved cores, with 3ba1bf1f and new loads, the throughput's ratios were 1.09 (1.7B `int4`), 1.22 (135M) and **1.45** (360M `int8`),
+and those of the first token **0.33, 0.65 and 0.73**. For one stream they were 0.97 to 1.16, and 0.62 to 0.85. So the throughput is within 25% in five of six cases, and the first token in two. The cause was not traced.
 
 ## Details that the manual omits
 

@@ -88,3 +88,7 @@ has needed that memory for twice that interval, or until a node joins, leaves, s
 | A drain is overdue, or the plan has no room for 2,048 tokens or for one waiting request | The move takes the memory of second copies and of new requests. Layers may first move between the other nodes. |
 | Such a move has had no memory for 12 s | New requests wait until the running streams have ended. The pipeline then stops, and its nodes exchange layers. Each layer's file must be on a coordinator, an origin or a worker's disk. A worker keeps a file that only workers have. |
 | No copy of a leaving node's cache has advanced for 3 s | Their links are tested. The layers move around a cut link, or else once the running streams have ended. |
+
+## Open in 0.5.0
+
+A run of new seeds from 800000 on found two drains that stall. Seed 801529 has no transfer for too long, and seed 802557 has not ended after 643 s. Neither was traced; both are expected failures.

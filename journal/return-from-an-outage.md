@@ -46,6 +46,22 @@ The runs after the change ended 20 s after the return, and 25 s at full size. No
 - At full size, about ten streams lacked more than 32 tokens. They count as replays, and get little prefill while the other streams' rows fill the route. Five had a gap over 10 s.
 - At full size, an owner also timed out for 0.4 s right after the fence, on a busy link. That cost a second revocation.
 
+## A replay that outlasts the return
+
+The full-size run above was forked from the old code's outage. A whole run of the new code has another warm-up and placement, and there the replay never ended: 246 of 394 streams waited over 10 s, and some over 150 s.
+The first suspect was the earlier fence. Whole runs with and without it, cut 35 s after the return, refuted that:
+
+| Seed | Median wait: fence after 5 s, after 1.5 s | Longest wait | Streams over 10 s |
+| --- | --- | --- | --- |
+| 1, only the latter | 5.2 s | 19.9 s | 12 |
+| 2 | 8.2, 5.7 s | 14.7, 19.2 s | 3, 7 |
+| 3 | 7.6, 4.9 s | 8.2, 5.8 s | 0, 0 |
+| 4 | 8.2, 4.4 s | 24.8, 5.4 s | 14, 0 |
+| 43, the scenario's | Over 35, 34 s | Over 35 s in both | 243, 246 |
+
+With seed 43, the recovery during the outage gave the surviving layers 37, 38, 42 and 43 to desktops whose copies were only 37 to 82% complete. That is harmless to a replay, which recomputes all layers before
+a lost one anyway. The complete copies were then released, most likely before the new owners had caught up, and one incomplete layer keeps the replay going. **Open:** while workers may return, a recovery should keep a complete copy of each surviving layer.
+
 ## morning: no change
 
 The pauses of 29 and 40 s did not recur on this code, although no rule was changed for them. With the scenario's seed the longest pause was 12.8 s.

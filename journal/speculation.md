@@ -128,3 +128,8 @@ the round trips of earlier drafts. The probability is learned for each length of
 There are no drafts while a prompt is waiting or being computed, with more than 32 streams in the pipeline, or for batch requests. They lengthen a
 cycle no more than a prompt may. A synthetic model's tokens never recur, so it gets none, and `layerpool simulate` has speculation off.
 After an answer that ends inside a draft, the next turn can find one block less in the prefix cache.
+
+## On reserved cores
+
+SmolLM2-1.7B in BF16 on 3ba1bf1f, with nine prompts that were not used for tuning, temperature 0.7 and 0.1% steal time. The lookup gave 1.40 times the speed (1.03 to 5.12), and the 135M draft 2.27 (1.59 to 4.44).
+All pools returned the same tokens. An earlier 0.77 for the lookup came from a run beside other programs, and did not recur.

@@ -138,3 +138,20 @@ No request failed, and a sample of 21,766 tokens equalled the reference. One wai
 
 Question: the planner, the leader and the scheduler have changed since that run, and both earlier runs had a machine with steal time. On machines that pass a longer
 test for it, does the pool keep 90% after the render, and reach 80% by generated tokens within 30 s? One machine's 128 GB cannot hold this pool.
+
+**No answer: two attempts had overloaded hosts.** The best valid run stays that of 9131fb13 ([its timeline](real-size-9131fb13.png)).
+
+The first attempt ran fcebc211. The 24 best of 28 machines had lost at most 2.5% in a test of 20 s on three cores. During the measurement, a worker lost about 0.5 cores at the median and up to 3.4,
+so the short test predicts nothing. It cost 97 core-hours; watching the steal time during the warm-up would have saved most of them. The second attempt did that: after five minutes,
+six workers lost 0.6 to 2.0 cores, and I ended it, at 31 core-hours.
+
+| fcebc211, with that steal time | Healthy | Render on desk-17 | Crash of desk-16 |
+| --- | --- | --- | --- |
+| Share of the ceiling (`work_ratio`), longest pause | 66%, 2.2 s | 59%, 3.1 s | 61%, 6.4 s |
+| Computing: decodes, prompts | 36%, 30% | 35%, 21% | 34%, 27% |
+| Waiting for the previous stage | 34% | 42% | 39% |
+| Token gap: computed, queued, in hops or paused | 52%, 16%, 32% | 48%, 16%, 36% | 47%, 21%, 32% |
+| Moved layers | 33 | 210 | 80 |
+
+It does show a pool whose desktops all change speed every few seconds. There were 35 cutovers in 420 s, most after an estimated slowdown to about 40% or its end. No request failed, and a sample of 19,886 tokens was exact.
+Whether fewer moves would serve such a pool better is not known.

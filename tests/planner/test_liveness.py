@@ -228,6 +228,12 @@ def test_recoveries_and_drains_end(seed):
         run_until(pool, pool.has_min_context, MAX_IDLE_DRAIN_S, "the move for the minimum context")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/planner-liveness.md")
+@pytest.mark.parametrize("seed", [801529, 802557])
+def test_drain_ends_in_the_known_failing_pools(seed):
+    test_recoveries_and_drains_end(seed)
+
+
 if __name__ == "__main__":
     for seed in range(*map(int, sys.argv[1:])):
         try:

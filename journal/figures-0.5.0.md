@@ -1,0 +1,52 @@
+# Figures of 0.5.0
+
+[docs/performance.md](../docs/performance.md) has the current figures. This entry has the other runs of the release, and the causes of the misses. A share here is the *work ratio*,
+which counts prompts by their cost; the manual's share counts only generated tokens. The simulations ran 3ba1bf1f. Later commits change only batches, and the processes for drafts and sampling.
+
+## Forty days that were not used for tuning, simulated
+
+| | b6cd5673 | 3ba1bf1f |
+| --- | --- | --- |
+| Share: median, worst | 92.8%, 69.9% | 91.8%, 66.5% |
+| Days below 82% | 8 | 8 |
+| Days with a pause over 3 s without a crash; over 10 s | 7; 2 | 9; 3 |
+| First token on the median day: median, p99 | 5.1 s, 51 s | 5.2 s, 50 s |
+
+The two commits differ by [the weight of long decode rows](return-from-an-outage.md), which changes each day's warm-up. The mean difference is -0.2 ± 0.8 points, so the table shows the noise of this measure.
+Release 0.4.0 had 85% and 71% on 40 other days, with its own warm-up.
+
+| Median prompt, tokens | Days | Share: median, range | Before the first event |
+| --- | --- | --- | --- |
+| 150 | 7 | 82%, 78 to 85% | 85 to 91% |
+| 400 | 10 | 96%, 78 to 106% | 96 to 114% |
+| 600 | 13 | 94%, 66 to 102% | 96 to 111% |
+| 1,100 | 10 | 92%, 71 to 112% | 96 to 124% |
+
+**What stands in the way.** No change was tried for these causes, so the days are still unused for tuning.
+
+1. **Days with short prompts lose before any fault.** The prompt route, which lets the others pass the ceiling, has little to do. In days 2000 and 2007, the healthy workers wait for the previous stage
+   for 23 and 29% of their time, while 71 and 81% of a token's gap is computation. Probably too few microbatches are in flight for the stages.
+2. **A crash finds layers without a standby.** In day 2009, two of the victim's six layers had no second copy, 114 s after a drain and 83 s after a second render began. Memory was about 90% full, and layers moved every few seconds.
+   The replay paused streams for 119 s. With b6cd5673 the same crash cost 4 s, and day 2039 had such a pause instead. Day 2022 has it with both.
+3. **Overloaded pools queue their prompts.** Seven days have a first token of over 120 s at p99.
+
+## Real processes, alternated
+
+`--scale 16` on 32 idle AMD EPYC cores, with two pools side by side. A time limit cut the runs marked with an asterisk, and prevented a third run of b6cd5673. Tokens were not compared.
+
+| Share, longest pause | b1cbf4b1 | b6cd5673 |
+| --- | --- | --- |
+| memory-reclaim | 39%, 144 s (\*, 13% steal time); 82%, 0.5 s; 79%, 5.5 s (\*) | 79%, 3.2 s; 78%, 4.9 s |
+| tight-crash | 87%, 12.1 s (\*, 13% steal time); 97%, 12.0 s; 96%, 15.7 s (\*) | 101%, 8.8 s (\*); 90%, 23.3 s (\*) |
+
+That shows no gain or loss between the two commits.
+
+## Earlier runs that the manual no longer lists
+
+| Case | Code | Result |
+| --- | --- | --- |
+| slow-ports after the event, one real run on a busy machine | Before b1cbf4b1 | 63%, 3.8 s |
+| A cold start from empty disks with four sources, simulated | Before b1cbf4b1 | 348 s |
+| 300 sleeping workers and 5,000 streams, real coordinators | f30edf4b | 5,539 tokens/s at 0.77 to 0.96 cores for each coordinator; [a kill paused streams for 6 to 32 s](coordinator-load.md) |
+
+The pools with full memory and the sweeps were last measured for [0.4.0](figures-0.4.0.md) and [0.3.0](figures-0.3.0.md), and in [their bug's entry](bugs/tight-pools-stay-slow.md).
