@@ -106,3 +106,7 @@ Four bugs were planted in a copy, and each ran under one fault.
 | A background response shows unstored tokens | 14 violations |
 | A completed request keeps a lost grant | **Missed**, because every stream ran to `max_tokens`. Half of the streams now have stop tokens, and it is found. |
 | A new ledger skips a batch's open lines | The batch never ended, and the log had tracebacks. The run was stopped before it reported them. |
+
+## A repeat on e1ea97a3
+
+A second reader (a model) found the exemption for a gap of 8 s too broad, so it now applies only to a faulty coordinator's streams. With that rule, seed 11 broke no promise.

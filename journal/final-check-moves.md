@@ -78,3 +78,8 @@ Larger layers and entries raised that to over a third.
 - Frames between coordinators, the key update after 64 GiB, and damage through the proxy with limited links.
 - A real checkpoint as the draft model, experts, top log probabilities, and the speed of speculation.
 - Faults of the cache or the processor, which the documents exclude.
+
+## A repeat on e1ea97a3
+
+Seeds 101 to 104, at a load average of 57 to 81, had no wrong token and no lost stream. One worker logged a traceback: a damaged TLS record arrived together with the end of the handshake, and the failed session
+no longer returned its certificate. The listener now ignores a connection that is already closing (`test_a_damaged_record_after_the_handshake_only_ends_the_connection`).

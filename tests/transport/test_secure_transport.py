@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import gc
+import ssl
 
 import pytest
 
@@ -106,6 +108,26 @@ async def test_the_end_of_a_first_frame_is_not_taken_for_a_key(server):  # noqa:
         with contextlib.closing(transport):
             transport.writelines(encode_frame(LocateWeights(1), [payload]))
             assert bytes((await accepted_reader.read_frame())[1]) == payload
+
+
+async def test_a_damaged_record_after_the_handshake_only_ends_the_connection(server):  # noqa: F811
+    """The fixture fails if the server's task raises an exception."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    session = server.credentials.client_context.wrap_bio(incoming, outgoing)
+    reader, writer = await asyncio.open_connection(*server.address)
+    with contextlib.closing(writer):
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                session.do_handshake()
+                break
+            writer.write(outgoing.read())
+            incoming.write(await reader.read(2**16))
+        session.write(b"a frame")
+        records = outgoing.read()
+        writer.write(records[:-1] + bytes([records[-1] ^ 1]))
+        await reader.read()
+    gc.collect()  # reports a task's exception
+    assert server.messages == []
 
 
 def test_both_ends_replace_the_key_after_the_same_frame(monkeypatch):

@@ -88,7 +88,8 @@ class Endpoint:
             task.add_done_callback(tasks.discard)
 
         async def handle_client(reader: FrameReader, transport: asyncio.Transport) -> None:
-            if not is_listening:  # the TLS handshake has outlasted the listener
+            # The TLS handshake can outlast the listener, and a failed session has no certificate.
+            if not is_listening or transport.is_closing():
                 transport.abort()
                 return
             with self._open_connection(reader, transport) as connection:
