@@ -91,4 +91,5 @@ has needed that memory for twice that interval, or until a node joins, leaves, s
 
 ## Open in 0.5.0
 
-A run of new seeds from 800000 on found two drains that stall. Seed 801529 has no transfer for too long, and seed 802557 has not ended after 643 s. Neither was traced; both are expected failures.
+Four of the 3,000 seeds from 800000 on fail. Two drains stall: seed 801529 has no transfer for too long, and seed 802557 has not ended after 643 s. In seeds 800485 and 802447,
+a cutover gives a layer to a node whose copy is not nearly complete. None was traced; all are expected failures. The 3,000 seeds of `tests.simulation` from 700000 on pass.

@@ -234,6 +234,12 @@ def test_drain_ends_in_the_known_failing_pools(seed):
     test_recoveries_and_drains_end(seed)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/planner-liveness.md")
+@pytest.mark.parametrize("seed", [800485, 802447])
+def test_cutover_has_a_complete_copy_in_the_known_failing_pools(seed):
+    test_recoveries_and_drains_end(seed)
+
+
 if __name__ == "__main__":
     for seed in range(*map(int, sys.argv[1:])):
         try:
