@@ -1,7 +1,7 @@
 # Figures of 0.5.0
 
 [docs/performance.md](../docs/performance.md) has the current figures. This entry has the other runs of the release, and the causes of the misses. A share here is the *work ratio*,
-which counts prompts by their cost; the manual's share counts only generated tokens. The simulations ran 3ba1bf1f. Later commits change only batches, and the processes for drafts and sampling.
+which counts prompts by their cost; the manual's share counts only generated tokens. The simulations ran 3ba1bf1f. Later commits change only batches, the processes for drafts and sampling, and the listener's handling of a failed TLS session.
 
 ## Forty days that were not used for tuning, simulated
 
@@ -40,6 +40,18 @@ Release 0.4.0 had 85% and 71% on 40 other days, with its own warm-up.
 | tight-crash | 87%, 12.1 s (\*, 13% steal time); 97%, 12.0 s; 96%, 15.7 s (\*) | 101%, 8.8 s (\*); 90%, 23.3 s (\*) |
 
 That shows no gain or loss between the two commits.
+
+Two days ran the same way against release 0.4.0, cut to 250 s, and each with its own commit's warm-up. A time limit cut most runs of the new code before the last and worst phases, so compare the phases.
+
+| Three runs each | b1b23a3 | bf052842 |
+| --- | --- | --- |
+| Day 2003: share | 90, 91, 86% | 99% (\*), 95%, 97% (\*) |
+| Its first 125 s | 97 to 104% | 105 to 112% |
+| First token: median, p99 | 11 to 12 s, 26 to 35 s | 5 to 7 s, **39 to 45 s** |
+| Day 2008: before its events; during its first render | 103 to 108%; 68 to 81% | 104 to 105%; 68 to 79% (\*) |
+| First token: median, p99 | 11 to 14 s, 35 to 49 s | 5 to 8 s, **48 to 68 s** |
+
+So day 2003 confirms a gain in throughput, and day 2008 does not. Both halve the median first token, and lengthen the slowest ones.
 
 ## Earlier runs that the manual no longer lists
 
