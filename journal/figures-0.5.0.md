@@ -53,6 +53,16 @@ Two days ran the same way against release 0.4.0, cut to 250 s, and each with its
 
 So day 2003 confirms a gain in throughput, and day 2008 does not. Both halve the median first token, and lengthen the slowest ones.
 
+`render.toml`, with 24 desktops and cut to 120 s, alternated b1b23a3 with 17dfae98. The third run of the latter did not fit the time limit.
+
+| | b1b23a3 | 17dfae98 |
+| --- | --- | --- |
+| Share | 102, 102, 103% | **99, 99%** |
+| Before the render; after it | 106 to 107%; 100 to 102% | 104 and 108%; **96%** |
+| Tokens compared, all exact | 23,147 | 52,861 |
+
+**The new code is 3 to 4 points slower here**, all of it after the render. The cause was not traced. The warm-ups differ too: the new one places the layers at the true link rates.
+
 ## Earlier runs that the manual no longer lists
 
 | Case | Code | Result |
