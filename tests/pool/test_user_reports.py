@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 
 import aiohttp
 import msgspec
@@ -84,6 +85,7 @@ def test_pool_refuses_requests_until_enough_memory_returns(start_pool):
     pool = start_pool(workers=1)
     pool.limit_memory("desk-0", RUNTIME_ALLOWANCE_BYTES + 2 * TINY_MODEL.layer_weight_bytes)
     pool.wait_until(lambda: get_pipeline_load(pool).state == "insufficient_memory", "the refusal")
+    time.sleep(1)  # P4 allows admissions for that long, and they wait for the stall timeout
     client = openai.OpenAI(base_url=f"{pool.urls[0]}/v1", api_key=pool.api_key, max_retries=0)
     with client, pytest.raises(openai.InternalServerError) as refusal:
         client.completions.create(model=pool.model.manifest.name, prompt="a", max_tokens=1)
