@@ -25,11 +25,13 @@ OPTIONS = SamplingOptions(frequency_penalty=0.5, grammar="start: /[a-z]+/")
 
 def create_job(request_id, api_key_id="key", token_ids=()):
     request = create_request(request_id, api_key_id=api_key_id, sampling_options=OPTIONS)
-    return SamplerJob(SamplerId(0, request_id), len(token_ids), list(token_ids), request)
+    return SamplerJob(
+        SamplerId(0, request_id), len(token_ids), len(token_ids), [*token_ids], request
+    )
 
 
 def create_next_job(request_id, token_index):
-    return SamplerJob(SamplerId(0, request_id), token_index, [1])
+    return SamplerJob(SamplerId(0, request_id), token_index, token_index, [1])
 
 
 def find_sampler_processes(parent=None):

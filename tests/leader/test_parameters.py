@@ -26,7 +26,7 @@ def take_job(pipeline):
 def answer_job(pipeline, job, **fields):
     """The seed stands for the parameters of that token index."""
     fields = {"parameters": SamplingParameters(1000 + job.token_index)} | fields
-    result = SamplerResult(job.sampler_id, job.token_index, **fields)
+    result = SamplerResult(job.sampler_id, job.job_id, **fields)
     return pipeline.table.record_results(pipeline.now_s, [result])
 
 
@@ -66,6 +66,20 @@ def test_result_for_an_earlier_token_is_ignored_after_a_resume_with_more_tokens(
     job = take_job(pipeline)
     assert (job.token_ids, job.request) == ([0, 1, 2], request)
     answer_job(pipeline, stale_job)
+    assert not pipeline.issue_microbatches()
+    generate_token(pipeline, job)
+
+
+@pytest.mark.parametrize("is_new_term", [False, True])
+def test_result_of_an_earlier_job_for_the_same_token_is_ignored(pipeline, is_new_term):
+    stale_job, sequence = take_job(pipeline), pipeline.scheduler.sequences["masked"]
+    pipeline.table.remove_request("masked")
+    if is_new_term:
+        pipeline.table = ParameterTable(0, pipeline.scheduler)
+    pipeline.scheduler.attach_request(0.0, sequence.request, [])
+    job = pipeline.table.create_commands(pipeline.now_s)[-1]
+    assert job.token_index == stale_job.token_index
+    answer_job(pipeline, stale_job, parameters=SamplingParameters(7))
     assert not pipeline.issue_microbatches()
     generate_token(pipeline, job)
 

@@ -55,9 +55,8 @@ class LedgerChecker:
         def observe_commit(table, now_s):
             runs = commit_results(table, now_s)
             for run in runs:
-                self._check_committed_count(
-                    run.request_id, run.first_token_index + len(run.token_ids)
-                )
+                request_id, _ = run.request_id.split("@")  # leaders know the content id
+                self._check_committed_count(request_id, run.first_token_index + len(run.token_ids))
             return runs
 
         def observe_update(generation, update):

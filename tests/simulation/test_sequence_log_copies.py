@@ -47,7 +47,11 @@ def test_log_has_the_tokens_after_two_plans_in_direct_succession(pool, monkeypat
 def test_log_has_a_token_that_is_committed_during_a_recovery(pool, monkeypatch):
     leader = find_leader(pool)
     client, term = start_stream(pool, leader), leader.leaders[0].controller.term
-    token_count = len(term.scheduler.sequences[client.request_id].output_token_ids)
+    [token_count] = [
+        len(sequence.output_token_ids)
+        for content_id, sequence in term.scheduler.sequences.items()
+        if content_id.startswith(client.request_id)
+    ]
     with monkeypatch.context() as patch:
         patch.setattr(PlanTransitions, "update_plans", lambda *_: None)
         term.enter_phase(pool.clock.now_s, Phase.RECOVERING)

@@ -7,6 +7,8 @@ from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from layerpool.environment import get_time_s
 from layerpool.errors import PoolUnavailableError, PromptTooLargeError
 from layerpool.gateway.first_token_waits import FirstTokenWaits
@@ -177,7 +179,11 @@ class Router:
         """Create a stream for `request`, and route it to a leader.
 
         A request has one stream at a time. `known_token_ids` must not complete it.
+
+        Leaders and workers know it only by its content id, so they never give it the cache, the
+        tokens or the failure of another prompt.
         """
+        request = replace(request, request_id=request.compute_content_id())
         assert request.request_id not in self._streams
         stream = RoutedStream(
             self, request, known_token_ids, pipeline_id, granted_count, handle_change

@@ -7,6 +7,7 @@ previous result came in time.
 
 from __future__ import annotations
 
+import itertools
 from dataclasses import dataclass
 
 from layerpool.protocol.messages import RequestFailure
@@ -23,15 +24,16 @@ from layerpool.scheduler.sequences import Sequence
 MIN_WAIT_S, MAX_WAIT_S = 0.005, 0.03
 WAIT_RATIO = 0.05  # of the token gap
 
+_job_ids = itertools.count(1)  # shared by all terms, since the samplers outlive each of them
+
 
 @dataclass
 class _Job:
     """The last job of a request."""
 
     sequence: Sequence
-    token_index: int
+    command: SamplerJob
     submitted_s: float
-    draft_token_ids: list[int]
     is_answered: bool = False
     is_late: bool = False
 
@@ -57,17 +59,19 @@ class ParameterTable:
             previous = self._jobs.get(request_id)
             if previous and previous.sequence is not sequence:
                 previous = None
-            if previous and previous.token_index == token_index:
+            if previous and previous.command.token_index == token_index:
                 continue
-            draft_ids = self._scheduler.speculator.get_draft_tokens(sequence)
-            self._jobs[request_id] = _Job(sequence, token_index, now_s, draft_ids)
+            job_id = next(_job_ids)
             if previous and previous.is_answered:
-                new_ids = output[previous.token_index :]
-                commands.append(SamplerJob(sampler_id, token_index, new_ids, None, draft_ids))
+                new_ids = output[previous.command.token_index :]
+                draft_ids = self._scheduler.speculator.get_draft_tokens(sequence)
+                command = SamplerJob(sampler_id, job_id, token_index, new_ids, None, draft_ids)
                 if not previous.is_late:
                     self.awaited_ids.add(request_id)
             else:
-                commands.append(SamplerJob(sampler_id, token_index, output[:], sequence.request))
+                command = SamplerJob(sampler_id, job_id, token_index, output[:], sequence.request)
+            self._jobs[request_id] = _Job(sequence, command, now_s)
+            commands.append(command)
         return commands
 
     def record_results(self, now_s: float, results: list[SamplerResult]) -> list[RequestFailure]:
@@ -76,7 +80,7 @@ class ParameterTable:
         for result in results:
             request_id = result.sampler_id.request_id
             job = self._jobs.get(request_id)
-            if job is None or job.is_answered or job.token_index != result.token_index:
+            if job is None or job.is_answered or job.command.job_id != result.job_id:
                 continue
             self.awaited_ids.discard(request_id)
             job.is_answered, job.is_late = True, now_s - job.submitted_s > self.max_wait_s
@@ -86,10 +90,12 @@ class ParameterTable:
             if result.parameters is None:
                 del self._jobs[request_id]
             else:
-                token_index = None if result.is_constant else result.token_index
-                self._scheduler.set_sampling(job.sequence, result.parameters, token_index)
+                token_index, draft_ids = job.command.token_index, job.command.draft_token_ids
+                self._scheduler.set_sampling(
+                    job.sequence, result.parameters, None if result.is_constant else token_index
+                )
                 self._scheduler.speculator.set_draft_sampling(
-                    job.sequence, job.token_index, job.draft_token_ids, result.draft_parameters
+                    job.sequence, token_index, draft_ids, result.draft_parameters
                 )
             self._scheduler.requeue_sequence(now_s, job.sequence)
         return failures

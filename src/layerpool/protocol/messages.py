@@ -19,7 +19,7 @@ from layerpool.protocol.routes import Lane, Route
 from layerpool.protocol.status import FirstTokenWait, PipelineLoad, PipelineStatus, Transfer
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""

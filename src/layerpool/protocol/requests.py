@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import hashlib
+
 import msgspec
 
 from layerpool.models.interface import SamplingOptions, SamplingParameters
@@ -27,6 +29,15 @@ class GenerationRequest(msgspec.Struct, frozen=True, kw_only=True):
     # These two affect only the order of service.
     is_batch: bool = False  # yields to interactive requests
     is_resumed: bool = False  # a client may have a token of it, so it precedes all new requests
+
+    def compute_content_id(self) -> str:
+        """Return `request_id` with a digest of the prompt and of all else that selects tokens.
+
+        One `request_id` can name two prompts, as after the restore of a backup.
+        """
+        content = msgspec.structs.replace(self, max_tokens=0, is_batch=False, is_resumed=False)
+        digest = hashlib.blake2b(msgspec.msgpack.encode(content), digest_size=8).hexdigest()
+        return f"{self.request_id}@{digest}"
 
     def is_finished(self, output_token_ids: list[int], end_token_ids: tuple[int, ...]) -> bool:
         if len(output_token_ids) >= self.max_tokens:

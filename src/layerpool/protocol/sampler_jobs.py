@@ -17,6 +17,7 @@ class SamplerJob(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Asks for the parameters of the token at `token_index`. It replaces an earlier job."""
 
     sampler_id: SamplerId
+    job_id: int  # never reused within a coordinator's process
     token_index: int
     token_ids: list[int]  # with `request`, all output tokens; otherwise those since the last job
     request: GenerationRequest | None = None
@@ -33,7 +34,7 @@ class SamplerResult(msgspec.Struct, frozen=True, array_like=True):
     """Without `parameters` and `error`, the sampler was lost, and needs a job with `request`."""
 
     sampler_id: SamplerId
-    token_index: int
+    job_id: int
     parameters: SamplingParameters | None = None
     error: str = ""
     is_constant: bool = False  # `parameters` also apply to all later tokens

@@ -45,7 +45,7 @@ class SamplerProcess:
         self._task: asyncio.Task[None] | None = None
         self._input: asyncio.StreamWriter | None = None
         self._unsent_commands: list[SamplerCommand] = []  # until the process has started
-        self._awaited_indexes: dict[SamplerId, int] = {}
+        self._awaited_job_ids: dict[SamplerId, int] = {}
         self._loss_counts: Counter[SamplerId] = Counter()
         self._isolated_id: SamplerId | None = None  # the last one taken from `_deferred_jobs`
         self._deferred_jobs: dict[SamplerId, SamplerJob] = {}  # see `ISOLATION_LOSS_COUNT`
@@ -54,7 +54,7 @@ class SamplerProcess:
     def submit_commands(self, commands: Iterable[SamplerCommand]) -> None:
         for command in commands:
             if not isinstance(command, SamplerJob):
-                self._awaited_indexes.pop(command.sampler_id, None)
+                self._awaited_job_ids.pop(command.sampler_id, None)
                 self._loss_counts.pop(command.sampler_id, None)
                 self._deferred_jobs.pop(command.sampler_id, None)
                 if self._task:
@@ -70,13 +70,13 @@ class SamplerProcess:
             self._task.cancel()
 
     def _queue_job(self, job: SamplerJob) -> None:
-        self._awaited_indexes[job.sampler_id] = job.token_index
+        self._awaited_job_ids[job.sampler_id] = job.job_id
         self._unsent_commands.append(job)
         self._task = self._task or self._tasks.start_task(self._run_process())
 
     def _send_commands(self) -> None:
         isolated_id = self._isolated_id
-        is_isolating = isolated_id in self._awaited_indexes and isolated_id in self._loss_counts
+        is_isolating = isolated_id in self._awaited_job_ids and isolated_id in self._loss_counts
         if self._deferred_jobs and not is_isolating:
             self._isolated_id = next(iter(self._deferred_jobs))
             self._queue_job(self._deferred_jobs.pop(self._isolated_id))
@@ -124,8 +124,8 @@ class SamplerProcess:
                 results = decoder.decode(await output.readexactly(size_bytes))
                 self._frame_count += 1
                 for result in results:
-                    if self._awaited_indexes.get(result.sampler_id) == result.token_index:
-                        del self._awaited_indexes[result.sampler_id]
+                    if self._awaited_job_ids.get(result.sampler_id) == result.job_id:
+                        del self._awaited_job_ids[result.sampler_id]
                     if result.parameters is not None:
                         self._loss_counts.pop(result.sampler_id, None)
                 if results:
@@ -150,15 +150,17 @@ class SamplerProcess:
 
     def _report_loss(self, cause: str, is_counted: bool = True) -> None:
         logger.warning("the sampler process %s", cause)
-        awaited_indexes, self._awaited_indexes = self._awaited_indexes, {}
+        awaited_job_ids, self._awaited_job_ids = self._awaited_job_ids, {}
         self._task, self._unsent_commands = None, []
         if is_counted:
-            self._loss_counts.update(awaited_indexes.keys())
+            self._loss_counts.update(awaited_job_ids.keys())
         reason = f"the sampler process {cause}, {MAX_LOSS_COUNT} times in a row for this request"
         self._handle_results(
             [
-                SamplerResult(key, index, error=reason * (self._loss_counts[key] >= MAX_LOSS_COUNT))
-                for key, index in awaited_indexes.items()
+                SamplerResult(
+                    key, job_id, error=reason * (self._loss_counts[key] >= MAX_LOSS_COUNT)
+                )
+                for key, job_id in awaited_job_ids.items()
             ]
         )
         self._send_commands()

@@ -40,6 +40,7 @@ class _Entry:
     """One sequence's sampler. At most one job for it is queued or running."""
 
     request: GenerationRequest
+    job_id: int = 0
     token_ids: list[int] = field(default_factory=list)
     draft_token_ids: list[int] = field(default_factory=list)
     sampler: SequenceSampler | None = None
@@ -77,11 +78,11 @@ class SamplerThreads:
         entry = self._entries.get(job.sampler_id)
         known_count = job.token_index - len(job.token_ids)
         if entry is None or entry.is_busy or len(entry.token_ids) != known_count:
-            result = SamplerResult(job.sampler_id, job.token_index)
+            result = SamplerResult(job.sampler_id, job.job_id)
             asyncio.get_running_loop().call_soon(self._handle_results, [result])
             return
         entry.token_ids += job.token_ids
-        entry.draft_token_ids, entry.is_busy = job.draft_token_ids, True
+        entry.job_id, entry.draft_token_ids, entry.is_busy = job.job_id, job.draft_token_ids, True
         flow_id = entry.request.api_key_id, entry.speed
         if flow_id not in self._queues:
             self._queues[flow_id] = deque()
@@ -119,19 +120,19 @@ class SamplerThreads:
         return results
 
     def _compute_result(self, sampler_id: SamplerId, entry: _Entry) -> SamplerResult:
-        token_index = len(entry.token_ids)
+        job_id, token_index = entry.job_id, len(entry.token_ids)
         try:
             entry.sampler = entry.sampler or create_sampler(self._model, entry.request)
             parameters = entry.sampler.create_parameters(entry.token_ids)
             draft_parameters = entry.sampler.create_draft_parameters(entry.draft_token_ids)
         except GrammarError as error:
             reason = f"the schema cannot be enforced at token {token_index}: {error}"
-            return SamplerResult(sampler_id, token_index, error=reason)
+            return SamplerResult(sampler_id, job_id, error=reason)
         except Exception as error:  # it must end this request, and no other one of its queue
             logger.exception("the sampler of %s failed", sampler_id.request_id)
             reason = f"the sampler failed at token {token_index} with {type(error).__name__}"
-            return SamplerResult(sampler_id, token_index, error=reason)
-        return SamplerResult(sampler_id, token_index, parameters, draft_parameters=draft_parameters)
+            return SamplerResult(sampler_id, job_id, error=reason)
+        return SamplerResult(sampler_id, job_id, parameters, draft_parameters=draft_parameters)
 
 
 def create_sampler(model: Model, request: GenerationRequest) -> SequenceSampler:
