@@ -76,6 +76,16 @@ async def test_template_gets_the_reasoning_effort(start_scripted, session, api):
 
 
 @pytest.mark.parametrize("api", ["chat", "response"])
+async def test_no_effort_ends_a_block_that_the_model_could_begin(start_scripted, session, api):  # noqa: F811
+    gateway = await start_scripted(
+        "42", "byte_level", chat_template=CHATML + "{# <think></think> #}"
+    )
+    for effort, expected_suffix in ("low", b"assistant\n"), ("none", b"<think>\n\n</think>\n\n"):
+        await read_json(post_body(session, gateway, **create_effort_body(api, effort)))
+        assert decode_prompt(gateway).endswith(expected_suffix)
+
+
+@pytest.mark.parametrize("api", ["chat", "response"])
 async def test_model_that_always_reasons_refuses_no_effort(start_scripted, session, api):  # noqa: F811
     gateway = await start_scripted("42", "byte_level", chat_template=CHATML + "<think>\n")
     await read_json(post_body(session, gateway, **create_effort_body(api, "low")))

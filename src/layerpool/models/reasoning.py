@@ -14,6 +14,11 @@ class Reasoning:
     end_tag: str
     is_open: bool  # the prompt ends with `start_tag`; otherwise the answer may start with it
 
+    @property
+    def empty_block(self) -> str:
+        """After a prompt that ends with this text, the model answers without reasoning."""
+        return f"{self.start_tag}\n\n{self.end_tag}\n\n"
+
 
 def detect_reasoning(tags: tuple[str, str], prompt_suffix: str) -> Reasoning | None:
     """Return None if the prompt has ended the block, which is how templates disable reasoning."""

@@ -206,7 +206,17 @@ def encode_messages(
     character_count = sum(len(message["content"]) for message in messages)
     character_count += sum(len(msgspec.json.encode(value)) for value in others)
     _check_character_count(name, character_count, model)
-    return model.tokenizer.encode_chat(messages, tools, create_template_variables(body))
+    tokenizer, variables = model.tokenizer, create_template_variables(body)
+    token_ids = tokenizer.encode_chat(messages, tools, variables)
+    is_disabled = body.get_reasoning_effort()[1] == "none" and not variables["enable_thinking"]
+    if (
+        is_disabled
+        and (reasoning := tokenizer.detect_reasoning(token_ids))
+        and not reasoning.is_open
+    ):
+        # The template has no switch, so the model could begin the block itself.
+        return token_ids + tokenizer.encode(reasoning.empty_block, add_special_tokens=False)
+    return token_ids
 
 
 def _get_max_choice_tokens(body: GenerationBody, model: Model) -> int:
