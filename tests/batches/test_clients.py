@@ -107,6 +107,46 @@ async def test_a_retry_adds_only_the_missing_answers(user, tmp_path):
     assert (await user.key.read_usage(user.gateway))[0] == 4
 
 
+async def test_a_rerun_keeps_the_answers_of_a_retry(user, gateway, tmp_path):
+    lines = [*create_lines(2), create_line(2, max_tokens=9)]
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(lines))
+    gateway.backend.token_limit = 5
+    await run_command(user, "run", path, "--no-wait")
+    [batch] = (await user.sdk.batches.list()).data
+    await user.wait_for_batch(batch, lambda x: x.request_counts.completed == 2)
+    await user.sdk.batches.cancel(batch.id)
+    assert (await run_command(user, "run", path))[1] == 1
+    gateway.backend.token_limit = 9
+    assert (await run_command(user, "run", path, "--retry"))[1] == 0
+    expected_text = (output_path := tmp_path / "night.output.jsonl").read_text()
+    assert len(parse_results(expected_text)) == 3
+    for arguments in ("run", path), ("attach", batch.id, "--output", output_path):
+        output, exit_code = await run_command(user, *arguments)
+        assert (exit_code, "3 of 3 answers" in output) == (0, True)
+        assert output_path.read_text() == expected_text
+    assert (tmp_path / "night.errors.jsonl").read_text() == ""
+
+
+async def test_another_input_replaces_no_output(user, tmp_path):
+    paths = [tmp_path / name for name in ("night.00", "night.01", "night.00.jsonl")]
+    for line_count, path in enumerate(paths, 1):
+        path.write_bytes(encode_lines(create_lines(line_count)))
+    assert [(await run_command(user, "run", path))[1] for path in paths[:2]] == [0, 0]
+    assert len(parse_results((tmp_path / "night.01.output.jsonl").read_text())) == 2
+    expected_text = (output_path := tmp_path / "night.00.output.jsonl").read_text()
+
+    output, exit_code = await run_command(user, "run", paths[2])
+    assert (exit_code, "night.00.output.jsonl is not empty" in output) == (1, True)
+    second_batch, _ = (await user.sdk.batches.list()).data
+    output, exit_code = await run_command(user, "attach", second_batch.id, "-o", output_path)
+    assert (exit_code, "another batch's answer for the custom_id 'r0'" in output) == (1, True)
+    assert output_path.read_text() == expected_text
+
+    assert (await run_command(user, "run", paths[2], "--new"))[1] == 0
+    assert len(parse_results(output_path.read_text())) == 3
+    assert (tmp_path / "night.00.output.1.jsonl").read_text() == expected_text
+
+
 async def test_the_command_leaves_no_unused_file(user, gateway, tmp_path):
     (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)))
     assert "completion_window" in (await run_command(user, "run", path, "--window", "1w"))[0]
@@ -117,6 +157,7 @@ async def test_the_command_leaves_no_unused_file(user, gateway, tmp_path):
     assert not (await user.sdk.files.list()).data
 
     gateway.backend.token_limit = 0
+    (tmp_path / "night.output.jsonl").unlink()
     assert "Submitted" in (await run_command(user, "run", path, "--no-wait"))[0]
     output, exit_code = await run_command(
         user, "delete", (await user.sdk.batches.list()).data[0].id

@@ -48,7 +48,7 @@ def run_batch(
         str, typer.Option(help="After this time, the remaining requests expire.")
     ] = "30d",
     is_new: Annotated[
-        bool, typer.Option("--new", help="Submit the file even if the pool has a batch of it.")
+        bool, typer.Option("--new", help="Run every line again. An earlier output is renamed.")
     ] = False,
     is_retry: Annotated[
         bool,
@@ -60,18 +60,26 @@ def run_batch(
     cluster: ClusterOption = None,
 ) -> None:
     """Run the requests of FILE, and write their results. After an interruption, run it again."""
-    from layerpool.cli.batch_output import ResultFiles
+    from layerpool.cli.batch_output import ResultFiles, get_file_stem
 
     pool = find_pool(urls, key, cluster, is_admin=False)
-    files = ResultFiles(output or file.with_name(f"{file.stem}.output.jsonl"))
+    files = ResultFiles(output or file.with_name(f"{get_file_stem(file)}.output.jsonl"), is_retry)
     files.check_input(file)
 
+    def check_output() -> None:
+        if not (is_new or is_retry):
+            files.check_output_is_empty()
+
     async def submit_file(path: Path, client: "BatchClient") -> "Batch":
-        batch, was_submitted = await client.submit_file(path, window, is_new, is_retry)
+        batch, was_submitted = await client.submit_file(
+            path, window, is_new, is_retry, check_output
+        )
         text = f"Submitted {batch['id']}. It continues if you stop this command."
         if not was_submitted:
             text = f"Attached to {batch['id']}, which has this file. --new runs it again."
         typer.echo(text, err=True)
+        if was_submitted:
+            files.rename_earlier_answers()
         return batch
 
     if not is_retry:
@@ -84,7 +92,7 @@ def run_batch(
 
     with tempfile.TemporaryDirectory() as directory:
         output_path = files.paths["output"]
-        path, files.earlier_output_path = prepare_retry(file, output_path, Path(directory))
+        path = prepare_retry(file, output_path, Path(directory))
         if path is None:
             typer.echo(f"{output_path} has an answer for each line.")
         else:

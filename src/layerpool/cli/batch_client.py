@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
-import shutil
 import stat
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
@@ -58,11 +57,17 @@ class BatchClient:
         return await self._try_urls(self._list_batches)
 
     async def submit_file(
-        self, path: Path, window: str, is_new: bool, is_retry: bool
+        self,
+        path: Path,
+        window: str,
+        is_new: bool,
+        is_retry: bool,
+        check_output: Callable[[], None],
     ) -> tuple[Batch, bool]:
         """Return the batch, and whether it is new. Without `is_new`, equal content shares one.
 
         With `is_retry`, a batch that has ended without an answer is not shared.
+        `check_output` may refuse a new batch.
         """
         try:
             if not stat.S_ISREG(path.stat().st_mode):
@@ -86,6 +91,7 @@ class BatchClient:
                 is_equal = (batch["metadata"] or {}).get(DIGEST_FIELD) == digest
                 if is_equal and not is_excluded and await self._has_results(url, batch):
                     return batch
+            check_output()
             with path.open("rb") as file:
                 form = aiohttp.FormData({"purpose": "batch"})
                 form.add_field("file", file, filename=path.name)
@@ -110,28 +116,20 @@ class BatchClient:
             path = f"/v1/files/{file_id}"
             await self._try_urls(lambda url: self._fetch_json("DELETE", url, path))
 
-    async def download_file(
-        self, file_id: str | None, path: Path, prefix_path: Path | None = None
-    ) -> None:
-        """Replace `path` once the whole file has arrived. Without `file_id` that is empty.
-
-        The content of `prefix_path` precedes the file's.
-        """
-        temporary_path = path.with_name(f"{path.name}.download")
+    async def download_file(self, file_id: str | None, path: Path) -> None:
+        """Write the file's content to `path`. Without `file_id` that is empty."""
 
         @contextlib.contextmanager
         def open_file(mode: str) -> Iterator[IO[bytes]]:
             try:
-                with temporary_path.open(mode) as file:
+                with path.open(mode) as file:
                     yield file
             except OSError as error:
-                raise FileError("write", temporary_path, error) from error
+                raise FileError("write", path, error) from error
 
         async def download_from(url: str) -> None:
-            with open_file("wb") as file:
-                if prefix_path is not None:
-                    with prefix_path.open("rb") as prefix:
-                        shutil.copyfileobj(prefix, file)
+            with open_file("wb"):
+                pass
             if file_id is not None:
                 async with await self._send_request(
                     "GET", url, f"/v1/files/{file_id}/content"
@@ -140,13 +138,7 @@ class BatchClient:
                         with open_file("ab") as file:
                             file.write(data)
 
-        try:
-            await self._try_urls(download_from)
-            temporary_path.replace(path)
-        except OSError as error:
-            raise FileError("write", path, error) from error
-        finally:
-            temporary_path.unlink(missing_ok=True)
+        await self._try_urls(download_from)
 
     async def _has_results(self, url: str, batch: Batch) -> bool:
         """Return False if the batch has ended, and all its result files have been deleted."""

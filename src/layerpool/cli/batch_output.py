@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 import math
 import tempfile
+from collections.abc import Iterator
 from datetime import timedelta
 from pathlib import Path
 
@@ -14,6 +15,14 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
 from layerpool.cli.batch_client import Batch, BatchClient, FileError, NoCoordinatorError
+from layerpool.cli.batch_results import (
+    has_content,
+    merge_answers,
+    read_result_ids,
+    read_results,
+    rename_to_unused_name,
+    replace_results,
+)
 from layerpool.errors import LayerpoolError
 
 POLL_INTERVAL_S = 1.0
@@ -23,6 +32,7 @@ ESTIMATE_PERIOD_S = 1800.0
 MIN_PARTIAL_INTERVAL_S = 30.0
 MAX_PARTIAL_TIME_FRACTION = 0.02
 ENDED_STATUSES = ("completed", "cancelled", "expired", "failed")
+TEXT_SUFFIXES = (".jsonl", ".ndjson", ".json", ".txt", ".csv", ".tsv")
 WAIT_REASONS = {
     "workers": "waiting for desktops",
     "daily_token_limit": "waiting for the key's daily limit",
@@ -30,23 +40,28 @@ WAIT_REASONS = {
 }
 
 
+def get_file_stem(path: Path) -> str:
+    """Remove only the extension of a text format, so that `a.00` and `a.01` stay distinct."""
+    return path.stem if path.suffix.lower() in TEXT_SUFFIXES else path.name
+
+
 class ResultFiles:
     """The output and error files are always whole. Until the end, only partial ones are written."""
 
-    def __init__(self, output_path: Path) -> None:
+    def __init__(self, output_path: Path, is_retry: bool = False) -> None:
         """Check the directory first, so that a typo does not surface in the morning."""
-        try:
-            if output_path.is_dir():
-                raise LayerpoolError(f"--output {output_path} is a directory; name a file")
+        with _convert_file_errors(output_path):
+            if output_path.exists() and not output_path.is_file():
+                kind = "a directory" if output_path.is_dir() else "not a regular file"
+                raise LayerpoolError(f"--output {output_path} is {kind}; name a file")
             tempfile.TemporaryFile(dir=output_path.parent).close()
-        except OSError as error:
-            raise FileError("write", output_path, error) from error
-        error_name = f"{output_path.stem.removesuffix('.output')}.errors.jsonl"
+        error_name = f"{get_file_stem(output_path).removesuffix('.output')}.errors.jsonl"
         self.paths = {"output": output_path, "error": output_path.with_name(error_name)}
         self.partial_paths = {
             name: path.with_stem(f"{path.stem}.partial") for name, path in self.paths.items()
         }
-        self.earlier_output_path: Path | None = None  # whose answers the output file keeps
+        self._is_retry = is_retry
+        self._error_count = 0  # of the lines that the output does not answer
 
     def check_input(self, input_path: Path) -> None:
         paths = *self.paths.values(), *self.partial_paths.values()
@@ -54,36 +69,78 @@ class ResultFiles:
             output_path = self.paths["output"]
             raise LayerpoolError(f"--output {output_path} would overwrite the input {input_path}")
 
+    def check_output_is_empty(self) -> None:
+        with _convert_file_errors(path := self.paths["output"]):
+            if has_content(path):
+                raise LayerpoolError(
+                    f"{path} is not empty, and the pool has no batch of this input. Pass --new "
+                    "to rename that file and run every line, or --output to name another one. "
+                    "If it has answers to this input, --retry adds the missing ones"
+                )
+
+    def rename_earlier_answers(self) -> None:
+        """Call this for a new batch, whose answers must not be mixed with those of another."""
+        paths = [] if self._is_retry else [self.paths["output"]]
+        for path in *paths, self.partial_paths["output"]:
+            with _convert_file_errors(path):
+                if has_content(path):
+                    typer.echo(f"Renamed {path} to {rename_to_unused_name(path)}.", err=True)
+
     async def write_results(self, client: BatchClient, batch: Batch) -> None:
         has_ended = batch["status"] in ENDED_STATUSES
-        for name, path in (self.paths if has_ended else self.partial_paths).items():
-            file_id = batch[f"{name}_file_id" if has_ended else f"partial_{name}_file_id"]
-            if has_ended and name == "output":
-                await client.download_file(file_id, path, self.earlier_output_path)
-            elif file_id or path.exists():
-                await client.download_file(file_id, path)
-        for path in self.partial_paths.values() if has_ended else ():
-            with contextlib.suppress(OSError):  # on Windows, while a program has it open
-                path.unlink()
+        paths, prefix = (self.paths, "") if has_ended else (self.partial_paths, "partial_")
+        file_ids = {name: batch[f"{prefix}{name}_file_id"] for name in paths}
+        with (
+            _convert_file_errors(paths["output"]),
+            tempfile.TemporaryDirectory(dir=paths["output"].parent) as directory,
+        ):
+            for name, file_id in file_ids.items():
+                await client.download_file(file_id, Path(directory, name))
+            answered_ids: set[str] = set()
+            if has_ended or file_ids["output"]:
+                source_path = Path(directory, "output")
+                answered_ids = merge_answers(source_path, paths["output"], self._is_retry)
+            errors = read_results(Path(directory, "error"))
+            open_errors = [error for error in errors if error.custom_id not in answered_ids]
+            if open_errors or paths["error"].exists():
+                replace_results(paths["error"], open_errors)
+            self._error_count = len(open_errors)
+        if has_ended:
+            self._delete_partial_files(answered_ids)
+
+    def _delete_partial_files(self, answered_ids: set[str]) -> None:
+        """Keep them if they have an answer that the output lacks, as after a restored backup."""
+        with contextlib.suppress(OSError, LayerpoolError):  # Windows refuses to delete an open file
+            if read_result_ids(self.partial_paths["output"]).keys() <= answered_ids:
+                for path in self.partial_paths.values():
+                    path.unlink(missing_ok=True)
 
     def report_results(self, batch: Batch) -> None:
-        """Print the result files. Raise `LayerpoolError` if an ended batch lacks an answer."""
-        counts = batch["request_counts"]
+        """Print the result files. Raise `LayerpoolError` if the output lacks an answer."""
+        total_count = batch["request_counts"]["total"]
         if batch["status"] not in ENDED_STATUSES:
             typer.echo(format_progress(batch))
             for name, path in self.partial_paths.items():
                 if batch[f"partial_{name}_file_id"]:
                     typer.echo(f"Wrote {path}.")
             return
-        output_path, verb = self.paths["output"], "Added" if self.earlier_output_path else "Wrote"
-        typer.echo(f"{verb} {counts['completed']} of {counts['total']} answers to {output_path}.")
-        if counts["failed"]:
+        verb, count = "Added" if self._is_retry else "Wrote", total_count - self._error_count
+        typer.echo(f"{verb} {count} of {total_count} answers to {self.paths['output']}.")
+        if self._error_count:
             causes = [error["message"] for error in (batch["errors"] or {"data": []})["data"]]
             status = ": ".join([batch["status"], *causes])
             raise LayerpoolError(
-                f"{counts['failed']} requests have no answer (batch {status}); "
+                f"{self._error_count} requests have no answer (batch {status}); "
                 f"see {self.paths['error']}. `layerpool batch run FILE --retry` submits them again"
             )
+
+
+@contextlib.contextmanager
+def _convert_file_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise FileError("write", path, error) from error
 
 
 class _PartialWriter:

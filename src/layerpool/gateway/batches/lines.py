@@ -46,8 +46,9 @@ class LineError(ParameterError):
 class LineSplitter:
     """Reads UTF-8, UTF-16 or UTF-32, with any line ending."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_line_bytes: float = MAX_BODY_BYTES) -> None:
         self.line_count = 0
+        self._max_line_bytes = max_line_bytes
         self._number = 1  # of the incomplete line
         self._decoder: io.IncrementalNewlineDecoder | None = None
         self._pieces: list[str] = []
@@ -75,7 +76,7 @@ class LineSplitter:
         lines = [line for line in map(self._create_line, texts) if line]
         self._pieces.append(rest)
         self._length += len(rest)
-        _check_line_size(self._number, self._length)
+        _check_line_size(self._number, self._length, self._max_line_bytes)
         return lines
 
     def _create_line(self, text: str) -> Line | None:
@@ -148,6 +149,6 @@ def parse_envelope(line: Line) -> Envelope:
         raise LineError(line.number, f"{str(error)[:200]}; {expected}") from None
 
 
-def _check_line_size(number: int, size_bytes: int) -> None:
-    if size_bytes > MAX_BODY_BYTES:
-        raise LineError(number, f"larger than {MAX_BODY_BYTES} bytes", "request_too_large")
+def _check_line_size(number: int, size_bytes: int, max_bytes: float = MAX_BODY_BYTES) -> None:
+    if size_bytes > max_bytes:
+        raise LineError(number, f"larger than {max_bytes} bytes", "request_too_large")
