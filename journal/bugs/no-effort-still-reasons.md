@@ -12,3 +12,5 @@ trained to reason would then do so in the answer's text.
 **Cost.** Such a request has a few more prompt tokens, and so another answer for its seed than in 0.5.0. Stored requests keep their prompts.
 
 **Test.** `test_no_effort_ends_a_block_that_the_model_could_begin` in `tests/gateway/test_default_parameters.py`.
+
+**Limit.** This relies on the model. The tester's scripted model ignores its prompt, so its `<think>` now arrives as the answer's text, as it would after a template with a switch. No model with real weights that reasons was run.

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -83,3 +83,5 @@ class WorkerLimits:
     pause_end_unix_time_s: float | None = None  # of the schedule's pause, unless the owner's lasts
     network_bytes_per_s: float = math.inf  # in each direction
     is_yielding: bool = False  # other programs want the CPU
+    # What a schedule, `layerpool limit` or other programs take from `memory_bytes` for now.
+    withheld_memory_bytes: int = field(default=0, compare=False)

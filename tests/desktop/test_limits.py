@@ -10,6 +10,7 @@ from layerpool.desktop.config import WorkerConfig
 from layerpool.desktop.limits import LimitSampler, compute_limits
 from layerpool.desktop.memory_pressure import MAX_RECOVERY_S, MIN_RECOVERY_S, update_ceiling
 from layerpool.desktop.overrides import Overrides, update_overrides
+from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.desktop.schedule import ScheduleWindow
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 
@@ -169,3 +170,26 @@ def test_only_memory_below_the_cap_is_pressure(tmp_path, monkeypatch, samples_gb
     monkeypatch.setattr(limits_module, "time", SimpleNamespace(monotonic=lambda: next(times_s)))
     sampler = LimitSampler(WorkerConfig(data_directory=str(tmp_path), memory_gb=2))
     assert [sampler.sample_limits() for _ in samples_gb][-1].memory_bytes == expected_gb * GB
+
+
+@pytest.mark.parametrize(
+    ("window_gb", "override_gb", "ceiling_gb", "pool_gb", "expected_gb"),
+    [
+        (8, None, 99, None, 32),
+        (99, 8, 99, None, 32),
+        (99, None, 8, None, 32),
+        (8, 40, 99, None, 40),
+        (8, None, 99, 16, 16),
+    ],
+)
+def test_temporary_caps_withhold_memory(window_gb, override_gb, ceiling_gb, pool_gb, expected_gb):
+    limits = compute_limits(
+        CAPS,
+        [ScheduleWindow("00:00", "24:00", memory_gb=window_gb)],
+        Overrides(memory_bytes=override_gb and override_gb * GB),
+        ceiling_gb * GB,
+        MONDAY,
+        0,
+        PoolLimits(memory_gb=pool_gb),
+    )
+    assert (limits.memory_bytes, limits.withheld_memory_bytes) == (8 * GB, (expected_gb - 8) * GB)

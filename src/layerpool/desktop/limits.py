@@ -62,6 +62,9 @@ def compute_limits(
     memory_bytes: float = (
         caps.memory_bytes if overrides.memory_bytes is None else overrides.memory_bytes
     )
+    full_bytes = _lower_cap(
+        max(memory_bytes, caps.memory_bytes), pool_limits.memory_gb, BYTES_PER_GB
+    )
     disk_bytes = caps.disk_bytes if overrides.disk_bytes is None else overrides.disk_bytes
     cpu_fraction = overrides.cpu_fraction or caps.cpu_fraction
     network_rate = overrides.network_bytes_per_s or caps.network_bytes_per_s
@@ -85,8 +88,9 @@ def compute_limits(
         timeouts_s["schedule"] = min(delays_s)
         if "owner" not in timeouts_s:
             pause_end_s = compute_pause_end_s(schedule, local_time, drain_lead_s)
+    memory_bytes = min(round(memory_bytes), memory_ceiling_bytes)
     return WorkerLimits(
-        min(round(memory_bytes), memory_ceiling_bytes),
+        memory_bytes,
         round(_lower_cap(disk_bytes, pool_limits.disk_gb, BYTES_PER_GB)),
         cpu_fraction,
         is_paused=bool(timeouts_s),
@@ -94,6 +98,7 @@ def compute_limits(
         pause_timeout_s=min(timeouts_s.values(), default=DEFAULT_PAUSE_TIMEOUT_S),
         pause_end_unix_time_s=pause_end_s,
         network_bytes_per_s=network_rate,
+        withheld_memory_bytes=round(full_bytes) - memory_bytes,
     )
 
 

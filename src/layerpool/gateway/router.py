@@ -87,8 +87,13 @@ class RoutedStream:
         self.has_logprobs = request.has_logprobs
         self.logprobs: dict[int, TokenLogprobs] = {}
         self.failure: RequestFailure | None = None
+        self.refusing_pipeline_ids: set[int | None] = set()  # whose memory has not held it
         self.relocatable_s = -math.inf  # from then on, congestion may move it to another pipeline
         self._router = router
+
+    @property
+    def token_count(self) -> int:
+        return len(self.request.prompt_token_ids) + len(self.token_ids)
 
     def set_grant(self, granted_count: int) -> None:
         if granted_count > self.granted_count:
@@ -116,7 +121,7 @@ class Router:
 
     @property
     def is_ready(self) -> bool:
-        return any(leader.load.state == "serving" for leader in self._get_available_leaders())
+        return bool(self._list_serving_leaders())
 
     @property
     def is_admitting(self) -> bool:
@@ -160,6 +165,11 @@ class Router:
                 f"but the pool's memory holds the cache of {max_count}"
             )
         return self._select_leader(leaders, prompt_token_count).pipeline_id
+
+    def get_context_limit(self) -> int | None:
+        """Return the longest request that a serving pipeline holds, or None if none serves."""
+        counts = (leader.load.max_prompt_token_count for leader in self._list_serving_leaders())
+        return max((count or self._manifest.max_context_tokens for count in counts), default=None)
 
     def get_queue_limit(self) -> int | None:
         return self._max_waiting_count * len(self._get_available_leaders()) or None
@@ -209,7 +219,10 @@ class Router:
 
     def handle_leader_message(self, message: Tokens | RequestFailure) -> None:
         if isinstance(message, RequestFailure):
-            if stream := self._streams.get(message.request_id):
+            stream = self._streams.get(message.request_id)
+            if stream and not (
+                message.is_memory_shortage and self._move_to_larger_pipeline(stream)
+            ):
                 stream.failure = message
                 stream.close()
                 stream.handle_change()
@@ -307,6 +320,25 @@ class Router:
                 self._route_stream(stream)
                 return
 
+    def _move_to_larger_pipeline(self, stream: RoutedStream) -> bool:
+        """Return whether a pipeline that has not refused `stream` for its length takes it."""
+        stream.refusing_pipeline_ids.add(stream.pipeline_id)
+        leaders = [
+            leader
+            for leader in self._list_serving_leaders()
+            if leader.pipeline_id not in stream.refusing_pipeline_ids
+            and leader.can_hold_tokens(stream.token_count)
+        ]
+        if leaders:
+            stream.pipeline_id = self._select_leader(leaders, stream.token_count).pipeline_id
+            self._route_stream(stream)
+        return bool(leaders)
+
+    def _list_serving_leaders(self) -> list[LeaderSession]:
+        return [
+            leader for leader in self._get_available_leaders() if leader.load.state == "serving"
+        ]
+
     def _can_continue(self, leader: LeaderSession) -> bool:
         timeout_s = LEADERLESS_TIMEOUT_S
         if leader.load.state == "insufficient_memory":
@@ -384,8 +416,7 @@ class Router:
         if stream.token_ids:  # it is never relocated, and any pipeline may serve first
             leaders = [other for other in leaders if other.load.state == "serving"]
         if leaders:
-            token_count = len(stream.request.prompt_token_ids) + len(stream.token_ids)
-            leader = self._select_leader(leaders, token_count)
+            leader = self._select_leader(leaders, stream.token_count)
         stream.pipeline_id = leader.pipeline_id if leader else pipeline_id
         if (
             leader is None

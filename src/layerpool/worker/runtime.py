@@ -200,6 +200,7 @@ class WorkerRuntime:
             disk_bytes_per_s=self.files.read_bytes_per_s,
             pause_reason=self._limits.pause_reason,
             is_yielding=self._limits.is_yielding,
+            withheld_memory_bytes=self._limits.withheld_memory_bytes,
             pause_end_delay_s=pause_end_s and pause_end_s - get_unix_time_s(),
             network_cap_bytes_per_s=self._limits.network_bytes_per_s,
             is_stopped=get_time_s() >= self._stop_s,
