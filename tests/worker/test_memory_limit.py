@@ -11,6 +11,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from layerpool.environment import get_time_s
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.models.synthetic import SyntheticConfig, create_backend, create_model
 from layerpool.protocol.epochs import Stamp
@@ -139,6 +140,26 @@ async def test_lowered_limit_leaves_the_leader_time_to_select_the_standbys(worke
     worker.runtime.set_limits(WorkerLimits(RUNTIME_ALLOWANCE_BYTES, 0))
     worker.push_entries(1, 128)
     await asyncio.sleep(0.05)
+    assert len(worker.node.cache.layers) == LAYER_COUNT
+
+
+async def test_nearly_full_worker_uses_no_huge_pages(worker):
+    worker.assign_caches(LAYER_COUNT)
+    worker.push_entries(0, 128)
+    assert worker.node.cache.uses_huge_pages
+    worker.allocate_blocks(1, 2816)  # 7 MB stay free, less than one huge page a layer
+    worker.push_entries(0, 128)
+    assert not worker.node.cache.uses_huge_pages
+
+
+async def test_blocks_that_await_their_trim_cause_no_eviction(worker):
+    worker.assign_caches(LAYER_COUNT)
+    worker.allocate_blocks(0, 2048)
+    worker.allocate_blocks(1, 128)
+    worker.node.cache.release_sequences([0])
+    worker.runtime.set_limits(WorkerLimits(RUNTIME_ALLOWANCE_BYTES + 20_000_000, 0))
+    worker.runtime._memory.enforce_limit(get_time_s() + 60)
+    assert worker.node.cache.is_trimming
     assert len(worker.node.cache.layers) == LAYER_COUNT
 
 

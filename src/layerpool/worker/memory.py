@@ -10,6 +10,7 @@ from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
 from layerpool.worker.host import Host
 from layerpool.worker.node import WorkerNode
+from layerpool.worker.pages import HUGE_PAGE_BYTES
 from layerpool.worker.weights.loader import WeightLoader
 
 STANDBY_EVICTION_DELAY_S = 2.0
@@ -17,7 +18,7 @@ OWNED_EVICTION_DELAY_S = 8.0
 LOW_MEMORY_RATIO = 0.02  # of the limit; with less free, no free block stays resident
 MIN_TRIMMED_BLOCK_COUNT = 64
 MAX_PREPARED_BLOCK_COUNT = 128
-TRIM_STEP_BYTES = 64 * 2**20  # releasing them blocks the event loop for 3 to 10 ms
+TRIM_STEP_BYTES = 32 * 2**20  # splitting their huge pages blocks the event loop for up to 28 ms
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
 MAX_EXCESS_BYTES = 0.1 * RUNTIME_ALLOWANCE_BYTES  # that the cache may take of the allowance
 MIN_HEADROOM_BYTES = 0.2 * RUNTIME_ALLOWANCE_BYTES  # between the resident size and the limit
@@ -59,12 +60,24 @@ class MemoryGuard:
 
         Jobs and pushes do not wait for the release thread, which overloaded cores delay.
         """
+        self._limit_huge_pages()
         if not self._host.get_unreleased_bytes():
             return
         max_bytes = max(self._host.get_resident_bytes(), self._get_max_resident_bytes())
         while self._host.get_resident_bytes() > max_bytes - size_bytes:
             if not self._host.release_dropped_chunk():
                 return
+
+    def _limit_huge_pages(self) -> None:
+        """Allow huge pages only while each layer has memory for its last one and for the next.
+
+        The blocks count only the used part of the last one, and a push can reach the next.
+        """
+        caches = self._node.caches
+        layer_count = sum(len(cache.layers) for cache in caches)
+        is_allowed = self._get_free_bytes() >= 2 * HUGE_PAGE_BYTES * layer_count
+        for cache in caches:
+            cache.allow_huge_pages(is_allowed)
 
     def has_memory_for_cache(self) -> bool:
         """Return whether all counted pages may become resident now."""
@@ -116,6 +129,7 @@ class MemoryGuard:
         In each of the two groups all weights go before any cache, since a disk has them.
         """
         node = self._node
+        self._limit_huge_pages()
         is_memory_low = self._get_free_bytes() < LOW_MEMORY_RATIO * self.limit_bytes
         for cache in node.caches:
             slack = 0 if is_memory_low else cache.used_block_count // 4
@@ -156,7 +170,8 @@ class MemoryGuard:
         node, content = self._node, "weights" if keeps_cache else "cache"
         for layer in layers:
             is_held = layer in (node.layers if keeps_cache else node.caches.layers)
-            if is_held and self._get_free_bytes() < 0:
+            trimmable_bytes = sum(cache.trimmable_bytes for cache in node.caches)
+            if is_held and self._get_free_bytes() + trimmable_bytes < 0:
                 message = "evicting the %s of layer %d to stay below %d bytes"
                 logger.warning(message, content, layer, self.limit_bytes)
                 node.evict_layer(layer, keeps_cache)

@@ -175,6 +175,11 @@ class RemappedMemory(CacheMemory):
         self._address = self.get_array().ctypes.data
 
     def release_range(self, start: int, end: int) -> None:
+        """MADV_FREE splits the huge pages that the range covers in part.
+
+        MADV_DONTNEED alone only unmaps such a part, which stays allocated until memory is short.
+        """
+        self._memory.madvise(mmap.MADV_FREE, start, end - start)
         self._memory.madvise(mmap.MADV_DONTNEED, start, end - start)
 
     def populate_range(self, start: int, end: int) -> bool:

@@ -76,6 +76,7 @@ class PagedCache:
         self._required_block_count = 0  # by a layout that had to wait
         self._mapped_block_count = self._get_target_block_count()
         self.uses_huge_pages = entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
+        self._has_memory_for_huge_pages = True
         self.is_trimming = False
         self.trim_count = 0  # of the calls that returned pages to the system
         self.index_limit = 1  # no sequence index has reached it
@@ -97,6 +98,11 @@ class PagedCache:
     @property
     def resident_bytes_per_layer(self) -> int:
         return (self.used_block_count + len(self._resident_free_blocks)) * self._block_bytes
+
+    @property
+    def trimmable_bytes(self) -> int:
+        """The size of the free blocks that are still resident, in all layers."""
+        return len(self._resident_free_blocks) * self.total_block_bytes
 
     @property
     def total_block_bytes(self) -> int:
@@ -278,6 +284,11 @@ class PagedCache:
         if not self.is_trimming:
             self.resize_memory()
 
+    def allow_huge_pages(self, is_allowed: bool) -> None:
+        """Disable huge pages at once, or let `trim_memory` enable them again."""
+        self._has_memory_for_huge_pages = is_allowed
+        self._set_huge_pages(self.uses_huge_pages)
+
     def _release_blocks(self, sorted_blocks: list[int]) -> None:
         """Release the pages of `sorted_blocks`, including those shared with other free blocks."""
         self.trim_count += 1
@@ -347,11 +358,17 @@ class PagedCache:
         return list(zip(starts[starts < ends].tolist(), ends[starts < ends].tolist(), strict=True))
 
     def _set_huge_pages(self, is_enabled: bool) -> None:
+        """Without huge pages, the resident pages are exactly those that the blocks count."""
+        is_enabled &= self._has_memory_for_huge_pages
         is_enabled &= self.entry_bytes >= MIN_HUGE_PAGE_ENTRY_BYTES
         if is_enabled != self.uses_huge_pages:
             self.uses_huge_pages = is_enabled
+            tail_blocks = np.arange(self._next_block, self._mapped_block_count)
+            tail_ranges = [] if is_enabled else self._get_page_ranges(tail_blocks)
             for layer_cache in self.layers.values():
                 layer_cache.memory.set_huge_pages(is_enabled)
+                for start, end in tail_ranges:  # the rest of the last huge page
+                    layer_cache.memory.release_range(start, end)
 
     def _get_entries(self, memory: CacheMemory) -> ByteArray:
         size_bytes = self._mapped_block_count * self._block_bytes
