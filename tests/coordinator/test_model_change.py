@@ -52,6 +52,8 @@ def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
         pool.wait_for_log("desk-1", "connected to coordinator")
         certificate = (tmp_path / "desk-1/node.pem").read_bytes()
 
+        body = {"input": "a", "max_output_tokens": 9, "ignore_eos": True}
+        finished = pool.send_request("/v1/responses", access["api_key"], body)
         long_body = BODY | {"max_tokens": 8000}
         with pool.open_request("/v1/completions", access["api_key"], long_body) as response:
             pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
@@ -60,6 +62,7 @@ def test_model_change_keeps_keys_and_workers(tmp_path, coordinator_count):
         for index in range(coordinator_count):
             check_served_model(pool, access, second, index)
         pool.send_request(path, access["api_key"], expected_status=410)
+        assert pool.send_request(f"/v1/responses/{finished['id']}", access["api_key"]) == finished
         pool.wait_for_log("desk-1", "the pool's model is now 'second'")
         assert (tmp_path / "desk-1/node.pem").read_bytes() == certificate
 

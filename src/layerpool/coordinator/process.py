@@ -18,6 +18,7 @@ import msgspec
 from layerpool.coordinator.administration.model_change import (
     has_pool_model,
     identify_model,
+    keep_model_stored,
     prepare_pool_model,
     read_lease_condition,
     wait_for_model_change,
@@ -118,7 +119,8 @@ async def serve_pool(
         async with port.listen():
             while True:
                 model = await prepare_pool_model(config, node.store, node.policies, model)
-                await _serve_model(config, node, model, port, https, report_ready)
+                async with run_in_background(keep_model_stored(node.store, model)):
+                    await _serve_model(config, node, model, port, https, report_ready)
 
     data_directory = Path(config.data_directory)
     while True:

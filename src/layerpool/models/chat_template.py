@@ -2,7 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
+from collections.abc import Iterator
+from contextvars import ContextVar
+from datetime import datetime
 from functools import cached_property, partial
 from typing import Any, NoReturn
 
@@ -19,6 +23,18 @@ from layerpool.models.exact_json import format_exact_json
 from layerpool.models.interface import JsonObject
 from layerpool.models.template_traits import TOOL_DEFAULTS, TemplateTraits, probe_template
 from layerpool.models.tool_formats import TOOL_CALL_FORMATS, split_pattern
+
+_fixed_time: ContextVar[datetime | None] = ContextVar("fixed_time", default=None)
+
+
+@contextlib.contextmanager
+def fix_template_time(local_time: datetime) -> Iterator[None]:
+    """Make `strftime_now` format `local_time` during the block, in the calling thread."""
+    token = _fixed_time.set(local_time)
+    try:
+        yield
+    finally:
+        _fixed_time.reset(token)
 
 
 class ChatTemplate:
@@ -158,6 +174,8 @@ def _adapt_roles(messages: Messages, traits: TemplateTraits) -> Messages:
 
 def _format_now(time_format: str) -> str:
     """A request stores its prompt as token ids, so a resume keeps the time of its admission."""
+    if local_time := _fixed_time.get():
+        return local_time.strftime(time_format)
     return time.strftime(time_format, time.localtime(get_unix_time_s()))
 
 

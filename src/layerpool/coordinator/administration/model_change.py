@@ -29,6 +29,7 @@ from layerpool.coordinator.storage.control_state import (
 from layerpool.coordinator.storage.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
 from layerpool.coordinator.storage.pool_store import open_pool_store
 from layerpool.errors import LayerpoolError
+from layerpool.gateway.requests.stored_models import save_model
 from layerpool.models.directory import ModelDirectory
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.protocol.plans import PoolLayout
@@ -38,6 +39,7 @@ from layerpool.store.interface import Store, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.1
 LOAD_RETRY_DELAY_S = 10.0
+SAVE_RETRY_DELAY_S = 1.0
 SECOND_IMPORTS_DIRECTORY = "models/second"
 
 logger = logging.getLogger(__name__)
@@ -76,6 +78,15 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
                     store, lambda policy: policy.change_model(model, source)
                 )
     return model
+
+
+async def keep_model_stored(store: Store, model: ModelDirectory) -> None:
+    """Store the tokenizer of the served model. A later start may lack that model's files."""
+    while True:
+        with contextlib.suppress(StoreUnavailableError):
+            store.reserve_space(0)  # a full store needs its remaining space for deletions
+            return await save_model(store, model)
+        await asyncio.sleep(SAVE_RETRY_DELAY_S)
 
 
 async def read_lease_condition(store: Store, model: Model) -> dict[str, int] | None:
@@ -119,6 +130,7 @@ async def prepare_pool_model(
     while (policy := policies.current) is not None and not policy.can_serve(identity):
         if policy.has_stale_plans:
             with contextlib.suppress(StoreUnavailableError):
+                await save_model(store, model)  # `keep_model_stored` may not have finished
                 await _delete_stale_plans(store)
                 await policies.refresh_policy(store)
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import time
 from typing import Annotated
 
 import msgspec
@@ -149,7 +150,7 @@ class BatchesApi:
         if sum(ticket.key_id == key_id for ticket in tickets.values()) >= MAX_KEY_BATCH_COUNT:
             message = f"this API key already has {MAX_KEY_BATCH_COUNT} unfinished batches"
             raise ApiError(429, "too_many_batches", f"{message}; retry when one has ended")
-        expiry = body.output_expires_after
+        expiry, now_s = body.output_expires_after, get_unix_time_s()
         batch = BatchRecord(
             batch_id=layout.create_object_id("batch_"),
             key_id=key_id,
@@ -164,7 +165,8 @@ class BatchesApi:
             input=file.content,
             output=Content(layout.create_object_id("file-")),
             errors=Content(layout.create_object_id("file-")),
-            created_unix_s=get_unix_time_s(),
+            created_unix_s=now_s,
+            utc_offset_s=time.localtime(now_s).tm_gmtoff,
         )
         ticket = Ticket(key_id=key_id, input_file_id=body.input_file_id)
         puts = {

@@ -104,8 +104,10 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
     saved_indexes: list[int] = []  # whose results were the last to be stored
     # On the ledger's uptime clock: the end of its window, and once it has ended, of its retention.
     deadline_s: float | None = None
-    # For display only.
+    # The time for the chat template, so that a line's prompt is the same in each attempt.
     created_unix_s: float
+    utc_offset_s: int | None = None  # None: that of the coordinator that prepares the line
+    # For display only.
     started_unix_s: float | None = None
     cancelling_unix_s: float | None = None
     ended_unix_s: float | None = None

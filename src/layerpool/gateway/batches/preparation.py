@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import hashlib
 import logging
+from datetime import datetime, timedelta, timezone
 from typing import NamedTuple
 
 import msgspec
@@ -27,6 +28,7 @@ from layerpool.gateway.openai.parameters import (
 from layerpool.gateway.requests.admission import encode_records
 from layerpool.gateway.requests.preparation import Admission
 from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord
+from layerpool.models.chat_template import fix_template_time
 from layerpool.models.interface import Model
 
 _BODY_TYPES: dict[Api, type[GenerationBody]] = {
@@ -57,7 +59,8 @@ def prepare_line(
 ) -> PreparedLine | ApiError:
     """Return the endpoint's refusal instead of raising it. Too slow for the event loop."""
     try:
-        return _prepare_line(batch, line, key, model)
+        with fix_template_time(_get_creation_time(batch)):
+            return _prepare_line(batch, line, key, model)
     except ApiError as error:
         error.__traceback__ = error.__context__ = None  # they refer to the body
         return error
@@ -66,6 +69,11 @@ def prepare_line(
     except Exception:  # it must not stop the other lines
         logger.exception("cannot prepare line %d of %s", line.number, batch.batch_id)
         return ApiError(500, "internal_error", "the request cannot be prepared; see the log")
+
+
+def _get_creation_time(batch: BatchRecord) -> datetime:
+    zone = None if batch.utc_offset_s is None else timezone(timedelta(seconds=batch.utc_offset_s))
+    return datetime.fromtimestamp(batch.created_unix_s, zone)
 
 
 def _prepare_line(batch: BatchRecord, line: Line, key: ApiKey, model: Model) -> PreparedLine:

@@ -59,8 +59,8 @@ async def render_answer(registry: GenerationRegistry, requests: list[Request]) -
         choices = []
         for request in requests:
             record = await registry.read_record(request.request_id, request.state)
-            registry.check_record(record)
-            choices.append(choice := Generation(record, registry.context))
+            context = await registry.load_context(record, request.state)
+            choices.append(choice := Generation(record, context))
             stack.callback(choice.close)
             stack.enter_context(registry.attach_reader(choice))
             choice.apply_state(request.state)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import dataclasses
 import math
 import re
 from collections import defaultdict
@@ -34,6 +35,7 @@ from layerpool.gateway.requests.generation import (
 )
 from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord, get_choice_id
 from layerpool.gateway.requests.reports import ReportSender
+from layerpool.gateway.requests.stored_models import load_model
 from layerpool.gateway.requests.table import GenerationTable
 from layerpool.gateway.requests.unstored_grants import UnstoredGrants
 from layerpool.ledger.client import CALL_TIMEOUT_S
@@ -42,6 +44,7 @@ from layerpool.ledger.reading import read_record
 from layerpool.ledger.retention import Retention
 from layerpool.models.interface import Model
 from layerpool.protocol.ledger import (
+    FINAL_PHASES,
     Access,
     Failure,
     Report,
@@ -100,6 +103,9 @@ class GenerationRegistry:
             self._reports.schedule_report,
             request_log,
         )
+        # By the digests of a model and its tokenizer. Earlier models only decode finished outputs.
+        self._contexts = {(model.manifest.digest, model.tokenizer_digest): self.context}
+        self._model_lock = asyncio.Lock()
         self._tasks = TaskSet()
         # By request id: the last update of each background request whose record is being read.
         self._assignments: dict[str, RequestUpdate] = {}
@@ -330,7 +336,7 @@ class GenerationRegistry:
             return known.record, state
         self.table.check_memory(key.id)
         record = await self.read_record(request_id, state)
-        self.check_record(record)
+        await self.load_context(record, state)
         return record, state
 
     async def _check_deletion(self, request_id: str, key_id: str) -> None:
@@ -361,15 +367,28 @@ class GenerationRegistry:
             await self._api_keys.loop_shares.wait_for_time(state.key_id, cost)
             return _RECORD_DECODER.decode(value)
 
-    def check_record(self, record: RequestRecord) -> None:
-        model = self.context.model
+    async def load_context(self, record: RequestRecord, state: RequestState) -> GenerationContext:
+        """Return the context with the model of `record`, or raise `OutdatedRequestError`.
+
+        A request of an earlier model is readable if it had ended before the change.
+        """
         digests = record.model_digest, record.tokenizer_digest
-        if digests != (model.manifest.digest, model.tokenizer_digest):
+        if self._contexts.get(digests) is self.context:
+            return self.context
+        is_cut = state.failure is not None and state.failure.code == "model_changed"
+        if is_cut or state.phase not in FINAL_PHASES:
             raise OutdatedRequestError(record)
+        async with self._model_lock:
+            if digests not in self._contexts:
+                if (model := await load_model(self.context.store, *digests)) is None:
+                    raise OutdatedRequestError(record)
+                self._contexts[digests] = dataclasses.replace(self.context, model=model)
+        return self._contexts[digests]
 
     def _activate_generation(self, record: RequestRecord) -> Generation:
         generation = self.table.find_generation(record.request.request_id)
-        generation = generation or Generation(record, self.context)
+        context = self._contexts[record.model_digest, record.tokenizer_digest]
+        generation = generation or Generation(record, context)
         self.table.activate_generation(generation)
         return generation
 
@@ -409,7 +428,7 @@ class GenerationRegistry:
                     record = await self.read_record(request_id, state)
                     break
                 await asyncio.sleep(STORE_RETRY_DELAY_S)
-            self.check_record(record)
+            await self.load_context(record, state)
             self._activate_generation(record).apply_update(self._assignments[request_id])
         except ApiError as error:
             report = Report(request_id, 0, "failed", failure=Failure(error.code, str(error)))
