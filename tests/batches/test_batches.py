@@ -8,10 +8,12 @@ from openai.types.chat import ChatCompletion
 from openai.types.responses import Response
 
 from layerpool.errors import PoolUnavailableError
+from layerpool.gateway.batches.layout import read_batch
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.events import read_json
-from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
+from tests.gateway.fakes import FakeBackend, FakeModel, get_expected_text, wait_until
 from tests.gateway.key_client import count_open_streams
+from tests.gateway.test_answers import REASONING_TEMPLATE, start_scripted  # noqa: F401
 
 MESSAGES = [{"role": "user", "content": "hi"}]
 
@@ -121,9 +123,39 @@ async def test_finished_results_are_readable_before_the_end(user, create_user, g
 async def test_the_window_ignores_the_wall_clock(user, store, monkeypatch):
     batch = await start_blocked_batch(user, completion_window="2s")
     monkeypatch.setattr("layerpool.environment.Environment.get_unix_time_s", lambda _: 4e9)
+    monkeypatch.setattr(FakeBackend, "get_unix_time_s", lambda _: 4e9)
     await asyncio.sleep(0.3)
     assert (await user.sdk.batches.retrieve(batch.id)).status == "in_progress"
     await check_early_end(user, batch, store, "expired", "batch_expired")
+
+
+async def test_the_window_includes_the_time_without_a_coordinator(
+    user, gateway, start_gateway, store, monkeypatch
+):
+    batch = await start_blocked_batch(user)
+    await gateway.kill()
+    monkeypatch.setattr(FakeBackend, "get_unix_time_s", lambda _: batch.expires_at + 1)
+    user.select_gateway(await start_gateway())
+    await check_early_end(user, batch, store, "expired", "batch_expired")
+
+
+@pytest.mark.parametrize("url", ["/v1/chat/completions", "/v1/responses"])
+async def test_usage_counts_the_reasoning_tokens(start_scripted, create_user, url):  # noqa: F811
+    template = REASONING_TEMPLATE + "<think>\n"
+    gateway = await start_scripted("Six</think>42", "byte_level", chat_template=template)
+    user = await create_user(gateway)
+    body = {"input": "hi"} if url == "/v1/responses" else {"messages": MESSAGES}
+    lines = [create_line(index, url, **body) for index in range(2)]
+    usage = (await user.wait_for_batch(await user.create_batch(lines))).usage
+    expected_count = 2 * len(gateway.model.tokenizer.encode("Six</think>"))
+    assert usage.output_tokens_details.reasoning_tokens == expected_count
+
+
+async def test_a_batch_outlasts_its_short_lived_results(user, gateway, store):
+    expiry = {"anchor": "created_at", "seconds": 3600}
+    batch = await user.create_batch(create_lines(1), output_expires_after=expiry)
+    await user.wait_for_batch(batch)
+    assert (await read_batch(store, user.key.key_id, batch.id)).deadline_s >= 7 * 86400
 
 
 async def test_a_model_change_keeps_finished_results(user, gateway, start_gateway, store):

@@ -32,7 +32,7 @@ async def test_each_line_has_one_result_and_one_charge(
     monkeypatch.setattr("layerpool.ledger.write_log.MAX_BATCH_OPERATION_COUNT", 12)
     monkeypatch.setattr("layerpool.ledger.ledger.REASSIGNMENT_DELAY_S", 0.05)
     monkeypatch.setattr("layerpool.gateway.batches.run.OPEN_STEP_LINE_COUNT", 8)
-    monkeypatch.setattr("layerpool.gateway.batches.run.GROUP_LINE_COUNT", 3)
+    monkeypatch.setattr("layerpool.gateway.batches.input_file.GROUP_LINE_COUNT", 3)
     monkeypatch.setattr("layerpool.gateway.batches.feeder.MAX_STARTED_LINE_COUNT", 16)
     generator, gateways = random.Random(seed), [await start_gateway() for _ in range(2)]
     user = await create_user(gateways[0], max_tokens_per_day=10**6)

@@ -19,11 +19,11 @@ from layerpool.gateway.http import ApiError, ParameterError, convert_fields, cre
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import API_KEY
 from layerpool.gateway.openai.parameters import Metadata
+from layerpool.gateway.requests.generation import GenerationContext
 from layerpool.ledger.layout import DAY_S
 from layerpool.ledger.retention import Retention
-from layerpool.models.interface import JsonObject, Model
+from layerpool.models.interface import JsonObject
 from layerpool.settings import PoolSettings
-from layerpool.store.interface import Store
 
 MAX_KEY_BATCH_COUNT = 100  # unfinished ones; each holds a few lines in memory
 MAX_WINDOW_DAY_COUNT = 365
@@ -118,10 +118,11 @@ class BatchesApi:
     """Reads each ticket before its record, so that no batch goes back from `cancelling`."""
 
     def __init__(
-        self, store: Store, model: Model, api_keys: ApiKeys, settings: PoolSettings
+        self, context: GenerationContext, api_keys: ApiKeys, settings: PoolSettings
     ) -> None:
-        self._store = store
-        self._model = model
+        self._store = context.store
+        self._model = context.model
+        self._backend = context.backend
         self._api_keys = api_keys
         self._retention_s = Retention.from_settings(settings).background_s
 
@@ -150,7 +151,7 @@ class BatchesApi:
         if sum(ticket.key_id == key_id for ticket in tickets.values()) >= MAX_KEY_BATCH_COUNT:
             message = f"this API key already has {MAX_KEY_BATCH_COUNT} unfinished batches"
             raise ApiError(429, "too_many_batches", f"{message}; retry when one has ended")
-        expiry, now_s = body.output_expires_after, get_unix_time_s()
+        expiry, now_s = body.output_expires_after, self._backend.get_unix_time_s()
         batch = BatchRecord(
             batch_id=layout.create_object_id("batch_"),
             key_id=key_id,

@@ -47,6 +47,8 @@ class Feeder:
         api_keys: ApiKeys,
         settings: PoolSettings,
     ) -> None:
+        # Batches that end early write one group of errors at a time, so that streams proceed.
+        self.ending_lock = asyncio.Lock()
         self._service = service
         self._registry = registry
         self._admissions = admissions

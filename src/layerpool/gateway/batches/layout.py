@@ -85,7 +85,7 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
     endpoint: str
     completion_window: str
     window_s: float
-    retention_s: float  # of its results and of this record
+    retention_s: float  # of its results, and at least of this record
     metadata: dict[str, str] | None
     model_name: str
     model_id: str

@@ -23,8 +23,9 @@ _ARCHIVE_SIGNATURES = b"PK\x03\x04", b"\xd0\xcf\x11\xe0", b"\x1f\x8b"  # zip and
 
 class Line(NamedTuple):
     line_index: int  # among the lines that are not blank
-    number: int  # as an editor shows it
+    number: int  # as an editor shows it; 0 if the stored line is damaged
     text: str
+    custom_id: str | None = None  # only a running batch sets it
 
 
 class Envelope(msgspec.Struct):
@@ -32,6 +33,10 @@ class Envelope(msgspec.Struct):
     url: str
     body: msgspec.Raw
     method: Literal["POST"] = "POST"
+
+
+class _NewEnvelope(Envelope, forbid_unknown_fields=True):
+    """That of an upload. A file from an earlier release can have further fields."""
 
 
 class _StreamField(msgspec.Struct):
@@ -115,7 +120,7 @@ class FileValidator:
         if line.line_index >= MAX_LINE_COUNT:
             problem = f"the file has more than {MAX_LINE_COUNT} requests; split it"
             raise LineError(line.number, problem, "too_many_lines")
-        envelope = parse_envelope(line)
+        envelope = parse_envelope(line, _NewEnvelope)
         self.endpoint = self.endpoint or envelope.url
         if envelope.url not in API_BY_ENDPOINT:
             problem = f"url is {envelope.url[:100]!r}; expected one of {', '.join(API_BY_ENDPOINT)}"
@@ -135,7 +140,7 @@ class FileValidator:
             raise LineError(line.number, problem, "duplicate_custom_id")
 
 
-def parse_envelope(line: Line) -> Envelope:
+def parse_envelope(line: Line, envelope_type: type[Envelope] = Envelope) -> Envelope:
     try:
         data = line.text.encode()
     except UnicodeEncodeError as error:
@@ -143,9 +148,12 @@ def parse_envelope(line: Line) -> Envelope:
         raise LineError(line.number, problem) from None
     _check_line_size(line.number, len(data))
     try:
-        return msgspec.json.decode(data, type=Envelope)
+        return msgspec.json.decode(data, type=envelope_type)
     except (msgspec.DecodeError, RecursionError) as error:
-        expected = "each line must be one JSON object with custom_id, url and body"
+        expected = (
+            "each line must be one JSON object with custom_id, url and body, "
+            "and the request's parameters belong in body"
+        )
         raise LineError(line.number, f"{str(error)[:200]}; {expected}") from None
 
 

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 
 from msgspec.structs import replace
 
@@ -32,12 +33,25 @@ class PartEncoder:
     def append_data(self, data: bytes) -> None:
         self._buffer += data
 
+    @contextlib.contextmanager
+    def undo_on_error(self) -> Iterator[None]:
+        """After an exception, drop the data that the block has appended.
+
+        The next parts then replace those that the block has taken.
+        """
+        content, buffer, size_bytes = self.content, self._buffer, len(self._buffer)
+        try:
+            yield
+        except Exception:
+            self.content, self._buffer = content, buffer[:size_bytes]
+            raise
+
     async def take_parts(self) -> dict[str, bytes]:
         """Return the parts of one commit by store key, or none if the buffer is empty."""
         data = bytes(self._buffer[: COMMIT_PART_COUNT * PART_BYTES])
         if not data:
             return {}
-        del self._buffer[: len(data)]
+        self._buffer = self._buffer[len(data) :]  # `undo_on_error` may refer to the old one
         parts, old = await asyncio.to_thread(_compress_parts, data), self.content
         self.content = replace(
             old,
@@ -59,7 +73,9 @@ async def read_content(store: Store, content: Content) -> AsyncIterator[bytes]:
     for start in range(0, content.part_count, READ_PART_COUNT):
         indexes = range(start, min(start + READ_PART_COUNT, content.part_count))
         store_keys = [layout.get_part_key(content.file_id, index) for index in indexes]
-        for entry in await asyncio.gather(*map(store.get, store_keys)):
+        for entry in await asyncio.gather(*map(store.get, store_keys), return_exceptions=True):
+            if isinstance(entry, BaseException):  # the parts before a damaged one are valid
+                raise entry
             if entry is None:
                 raise layout.create_not_found_error("file", content.file_id)
             yield zlib.decompress(entry.value)

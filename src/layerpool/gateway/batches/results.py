@@ -19,7 +19,9 @@ from layerpool.gateway.endpoints.completions import collect_completion
 from layerpool.gateway.endpoints.responses import collect_response
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.lazy_json import encode_pieces, split_json
+from layerpool.gateway.openai.answer_parser import AnswerParser
 from layerpool.gateway.requests.generation import Generation
+from layerpool.gateway.requests.readers import read_tokens
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.requests import Request
 from layerpool.ledger.service import LedgerService
@@ -31,10 +33,15 @@ from layerpool.store.interface import Page
 T = TypeVar("T")
 
 
+class Answer(NamedTuple):
+    body: JsonObject
+    reasoning_token_count: int
+
+
 class LineLabel(NamedTuple):
     line_index: int
     number: int
-    custom_id: str
+    custom_id: str | None
 
 
 async def gather_results(calls: Iterable[Awaitable[T]]) -> list[T]:
@@ -50,10 +57,10 @@ async def gather_results(calls: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
 
 
-async def render_answer(registry: GenerationRegistry, requests: list[Request]) -> JsonObject:
+async def render_answer(registry: GenerationRegistry, requests: list[Request]) -> Answer | None:
     """Return the body that the endpoint would answer for these completed choices.
 
-    Raises `ApiError` or `StoreUnavailableError`.
+    Returns None if the line has further choices. Raises `ApiError` or `StoreUnavailableError`.
     """
     with contextlib.ExitStack() as stack:
         choices = []
@@ -66,10 +73,22 @@ async def render_answer(registry: GenerationRegistry, requests: list[Request]) -
             choice.apply_state(request.state)
             await choice.load_output()
         if record.choice_count != len(requests):
-            raise ApiError(503, "generation_failed", "only some of its choices were started")
+            return None
         if record.api == "response":
-            return await collect_response(choices[0], is_paused=False)
-        return await collect_completion(choices)
+            body = await collect_response(choices[0], is_paused=False)
+            return Answer(body, body["usage"]["output_tokens_details"]["reasoning_tokens"])
+        counts = [await _count_reasoning_tokens(choice) for choice in choices]
+        return Answer(await collect_completion(choices), sum(counts))
+
+
+async def _count_reasoning_tokens(choice: Generation) -> int:
+    if not choice.output.syntax.reasoning_end:
+        return 0
+    parser = AnswerParser(choice.request_id, choice.output.syntax, choice.call_classifier)
+    async for tokens in read_tokens(choice):
+        for _, _, text, finish_reason, _ in tokens:
+            parser.parse_next(text, finish_reason is not None)
+    return parser.reasoning_token_count
 
 
 class ResultWriter:
@@ -103,11 +122,13 @@ class ResultWriter:
         indexes = range(batch.end_index, min(end_index, batch.input.line_count))
         self.update_batch(end_index=indexes.stop, open_indexes=[*batch.open_indexes, *indexes])
 
-    async def add_answer(self, label: LineLabel, requests: list[Request], body: JsonObject) -> None:
-        await self._write_line(self._output, label, self._create_response(label, 200, body), None)
+    async def add_answer(self, label: LineLabel, requests: list[Request], answer: Answer) -> None:
+        """After an exception, the output has no part of the answer."""
+        response = self._create_response(label, 200, answer.body)
+        with self._output.undo_on_error():
+            await self._write_line(self._output, label, response, None)
         self._answers[label.line_index] = requests
-        details = body["usage"].get("output_tokens_details", {})
-        self._reasoning_token_count += details.get("reasoning_tokens", 0)
+        self._reasoning_token_count += answer.reasoning_token_count
 
     async def add_error(
         self, label: LineLabel, requests: list[Request], error: ApiError | Failure
@@ -167,7 +188,7 @@ class ResultWriter:
         """Publish the result files. Every line must have a saved result."""
         batch, now_s = self.batch, get_unix_time_s()
         assert batch.output.line_count + batch.errors.line_count == batch.input.line_count
-        expiry_s = self._service.ledger.clock.uptime_s + batch.retention_s
+        clock = self._service.ledger.clock
         writes: Page = {layout.TICKET_PREFIX + batch.batch_id: None}
         for content, name in (batch.output, "output"), (batch.errors, "error"):
             record = FileRecord(
@@ -177,7 +198,7 @@ class ResultWriter:
                 purpose="batch_output",
                 created_unix_s=now_s,
                 retention_s=batch.retention_s,
-                expiry_s=expiry_s,
+                expiry_s=clock.uptime_s + batch.retention_s,
             )
             if content.line_count:
                 store_key = layout.get_file_key(batch.key_id, content.file_id)
@@ -189,7 +210,7 @@ class ResultWriter:
             status=batch.ending[0] if batch.ending else "completed",
             wait_reason=None,
             saved_indexes=[],
-            deadline_s=expiry_s,
+            deadline_s=clock.uptime_s + max(batch.retention_s, clock.retention.background_s),
             cancelling_unix_s=cancelling_unix_s,
             ended_unix_s=now_s,
         )
@@ -208,7 +229,7 @@ class ResultWriter:
         result = {
             "id": f"batch_req_{compute_line_digest(self.batch, label.line_index)[32:48].hex()}",
             "custom_id": label.custom_id,
-            "line": label.number,
+            "line": label.number or None,
             "response": response,
             "error": error,
         }

@@ -3,30 +3,35 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import logging
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
-from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.environment import get_boot_time_s, get_time_s, get_unix_time_s
 from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.feeder import Feeder
+from layerpool.gateway.batches.input_file import is_outage, read_line_groups
 from layerpool.gateway.batches.layout import BatchRecord, BatchStatus, Ticket
-from layerpool.gateway.batches.lines import Line, LineSplitter, parse_envelope
-from layerpool.gateway.batches.parts import read_content
-from layerpool.gateway.batches.results import LineLabel, ResultWriter, gather_results, render_answer
+from layerpool.gateway.batches.lines import Line
+from layerpool.gateway.batches.results import (
+    Answer,
+    LineLabel,
+    ResultWriter,
+    gather_results,
+    render_answer,
+)
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.requests.errors import convert_failure
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.requests import Request
 from layerpool.ledger.service import LedgerService
-from layerpool.models.interface import JsonObject
 from layerpool.protocol.ledger import Failure, RequestPhase
-from layerpool.store.interface import Store
 
 COLLECTION_INTERVAL_S = 0.1
 SAVE_INTERVAL_S = 1.0
 OPEN_STEP_LINE_COUNT = 256
-GROUP_LINE_COUNT, GROUP_CHARACTER_COUNT = 32, 2**16  # of the lines that are prepared together
 MAX_UNSAVED_LINE_COUNT = 512
 MAX_FINISHED_LINE_COUNT = 512  # whose results are not written; the admissions then pause
 MAX_COLLECTED_LINE_COUNT = 256  # between two counts of the finished lines, and checks for a save
@@ -36,6 +41,8 @@ _CANCELLATION = Failure("batch_cancelled", "the batch was cancelled before this 
 _EXPIRY = Failure("batch_expired", "the completion window ended before this request")
 _REVOCATION = Failure("invalid_api_key", "the API key was revoked")
 _MODEL_CHANGE = Failure("model_changed", "the pool's model has changed; send the request again")
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass
@@ -73,6 +80,12 @@ class BatchRun:
         self._clock = service.ledger.clock
         self._lines: dict[int, _StartedLine] = {}  # by index
         self._finished_count = 0  # of `_lines`, as last counted
+        # The wall clock counts the time without a ledger. Its later steps have no effect.
+        elapsed_s = registry.context.backend.get_unix_time_s() - batch.created_unix_s
+        remaining_s = batch.window_s - max(elapsed_s, 0)
+        if batch.deadline_s is not None:
+            remaining_s = min(remaining_s, batch.deadline_s - self._clock.uptime_s)
+        self._expiry_boot_s = get_boot_time_s() + remaining_s
 
     async def run_batch(self) -> None:
         """Run the batch to its end. May raise `StoreUnavailableError`."""
@@ -103,7 +116,7 @@ class BatchRun:
             return "failed", _REVOCATION
         if batch.model_id != layout.get_model_id(self._registry.context.model):
             return "failed", _MODEL_CHANGE
-        if batch.deadline_s is not None and self._clock.uptime_s >= batch.deadline_s:
+        if get_boot_time_s() >= self._expiry_boot_s:
             return "expired", _EXPIRY
         return None
 
@@ -119,7 +132,7 @@ class BatchRun:
         The logged record has each of them as open.
         """
         end_index = self._writer.batch.end_index
-        async for lines in _read_line_groups(self._registry.context.store, self._writer.batch):
+        async for lines in read_line_groups(self._registry.context.store, self._writer.batch):
             indexes = [line.line_index for line in lines if line.line_index < end_index]
             requests = dict(zip(indexes, await self._load_requests(indexes), strict=True))
             if lines[-1].line_index >= self._writer.batch.end_index:
@@ -159,17 +172,23 @@ class BatchRun:
 
     async def _admit_lines(self) -> None:
         async for lines in self._read_unfinished_lines():
+            started_lines = await gather_results(self._resume_line(*item) for item in lines)
             group = []
-            flags = await gather_results(
-                self._feeder.has_all_choices(requests) for _, requests in lines
-            )
-            for (line, requests), has_all_choices in zip(lines, flags, strict=True):
-                if has_all_choices:
-                    self._add_line(line, requests, None)
+            for (line, requests), started in zip(lines, started_lines, strict=True):
+                if started:
+                    self._lines[line.line_index] = started
                 else:
                     group.append((line, requests))
             if group:
                 await self._admit_group(group)
+
+    async def _resume_line(self, line: Line, requests: list[Request]) -> _StartedLine | None:
+        """Return None if some of the line's choices must still be admitted."""
+        started = _StartedLine(_create_label(line), requests)
+        with self._isolate_error(started):
+            if not await self._feeder.has_all_choices(requests):
+                return None
+        return started
 
     async def _admit_group(self, group: list[tuple[Line, list[Request]]]) -> None:
         while self._finished_count >= MAX_FINISHED_LINE_COUNT:
@@ -182,39 +201,57 @@ class BatchRun:
 
     async def _end_lines(self, failure: Failure) -> None:
         """Give each remaining line its result: its answer if that is complete, or `failure`."""
-        writer, ledger = self._writer, self._service.ledger
-        for started in self._lines.values():
-            for request in started.requests:
-                ledger.cancel_request(request)
         self._lines.clear()
+        for requests in await self._load_requests(self._writer.batch.open_indexes):
+            for request in requests:
+                self._service.ledger.cancel_request(request)
         async for lines in self._read_unfinished_lines():
             group = [_StartedLine(_create_label(line), requests) for line, requests in lines]
             for started in group:
                 if not started.is_completed:
                     started.error = failure
-            await self._write_results(group)
-        await writer.save_results()
+            async with self._feeder.ending_lock:
+                await self._write_results(group)
+        await self._writer.save_results()
 
     async def _write_results(self, lines: list[_StartedLine]) -> None:
         writer = self._writer
         if any(request.pending_save_count for line in lines for request in line.requests):
             await self._service.wait_for_commit()  # the answers are read from the store
         for group in _group_by_tokens(lines):
-            results = await gather_results(map(self._render_result, group))
-            for line, result in zip(group, results, strict=True):
-                if isinstance(result, dict):
-                    await writer.add_answer(line.label, line.requests, result)
-                else:
-                    await writer.add_error(line.label, line.requests, result)
+            answers = await gather_results(map(self._render_answer, group))
+            for line, answer in zip(group, answers, strict=True):
+                if answer:
+                    with self._isolate_error(line):
+                        await writer.add_answer(line.label, line.requests, answer)
+                if error := line.find_error():
+                    await writer.add_error(line.label, line.requests, error)
                 self._lines.pop(line.label.line_index, None)
             if writer.unsaved_count >= MAX_UNSAVED_LINE_COUNT:
                 await writer.save_results()
 
-    async def _render_result(self, line: _StartedLine) -> JsonObject | ApiError | Failure:
+    async def _render_answer(self, line: _StartedLine) -> Answer | None:
+        """Return None only if `line` then has an error."""
+        if line.find_error() is None:
+            with self._isolate_error(line):
+                if answer := await render_answer(self._registry, line.requests):
+                    return answer
+                assert self._writer.batch.ending  # it has interrupted the line's admission
+                line.error = self._writer.batch.ending[1]
+        return None
+
+    @contextlib.contextmanager
+    def _isolate_error(self, line: _StartedLine) -> Iterator[None]:
+        """Make an exception of the block the result of `line`, unless it is an outage."""
         try:
-            return line.find_error() or await render_answer(self._registry, line.requests)
+            yield
         except ApiError as error:
-            return error
+            line.error = error
+        except Exception as error:
+            if is_outage(error):
+                raise
+            logger.exception("line %d of %s failed", line.label.number, self._writer.batch.batch_id)
+            line.error = ApiError(500, "internal_error", "the result cannot be read; see the log")
 
 
 def _group_by_tokens(lines: list[_StartedLine]) -> Iterator[list[_StartedLine]]:
@@ -235,23 +272,4 @@ def _group_by_tokens(lines: list[_StartedLine]) -> Iterator[list[_StartedLine]]:
 
 
 def _create_label(line: Line) -> LineLabel:
-    return LineLabel(line.line_index, line.number, parse_envelope(line).custom_id)
-
-
-async def _read_line_groups(store: Store, batch: BatchRecord) -> AsyncIterator[list[Line]]:
-    """Yield the lines that have no result in `batch`."""
-    splitter, open_indexes = LineSplitter(), set(batch.open_indexes)
-    chunks, group, character_count = read_content(store, batch.input), list[Line](), 0
-    while True:
-        data = await anext(chunks, b"")
-        for line in splitter.split_data(data):
-            if line.line_index >= batch.end_index or line.line_index in open_indexes:
-                group.append(line)
-                character_count += len(line.text)
-            if len(group) == GROUP_LINE_COUNT or character_count >= GROUP_CHARACTER_COUNT:
-                yield group
-                group, character_count = [], 0
-        if not data:
-            break
-    if group:
-        yield group
+    return LineLabel(line.line_index, line.number, line.custom_id)
