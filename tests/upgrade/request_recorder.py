@@ -9,7 +9,6 @@ import psutil
 from tests.coordinator.command_pool import read_events, read_token_ids
 from tests.upgrade.stored_pool import WORKER_NAMES
 
-STALL_TIMEOUT_S = 20
 LONG_TOKEN_COUNT = 400
 CPU_FRACTION = 0.01  # a long request then outlasts the steps that interrupt it
 
@@ -43,7 +42,7 @@ class RequestRecorder:
             "absent_paths": self._absent_paths,
         }
 
-    def record_requests(self):
+    def record_requests(self, start_batches):
         self._record_finished_streams()
         self._record_finished_responses()
         for name in WORKER_NAMES:
@@ -51,7 +50,7 @@ class RequestRecorder:
             self._pool.run_command("limit", "--cpu-fraction", CPU_FRACTION, *options)
         time.sleep(5)
         self._record_stopped_requests()
-        self._record_failed_response()
+        start_batches()
         self._record_killed_requests()
 
     def _open_request(self, path, body, key_name="user", index=0):
@@ -110,21 +109,8 @@ class RequestRecorder:
             with self._open_request(COMPLETIONS_PATH, LONG_COMPLETION, "limited") as response:
                 self._add_unfinished_stream(name, "sampled", response, "limited")
                 assert len([*itertools.islice(read_events(response), 30)]) == 30
-        path = f"/v1/streams/{self._streams.pop('released')['id']}"
+        path = f"/v1/streams/{self._streams['released']['id']}"
         self._open_request(f"{path}/release", {}, "limited").close()
-        self._absent_paths["released"] = {"path": path, "key_name": "limited"}
-
-    def _record_failed_response(self):
-        """No later GET may follow, because it would continue the response."""
-        with self._open_request("/v1/responses", BACKGROUND | {"stream": True}) as response:
-            self._add_unfinished_response("failed", response)
-            events = read_events(response)
-            self._responses["failed"]["sent_text"] = read_text(events, 20)
-            self._pool.kill_nodes(*WORKER_NAMES)
-            assert [*events][-1]["code"] == "stream_stalled"
-        for name in WORKER_NAMES:
-            self._pool.start_worker(name, "--name", name)
-        self._pool.wait_for_status(self._pool.read_access()["admin_key"])
 
     def _record_killed_requests(self):
         """The last tokens are sent while the store accepts no writes, so only files count them."""

@@ -9,9 +9,10 @@ from pathlib import Path
 
 from tests.coordinator.command_pool import read_events, read_token_ids
 
+BATCH_KEY_NAME = "batches"
 FIXTURE_DIRECTORY = Path(__file__).with_name("fixtures")
 LISTING_TIMEOUT_S = 60
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0")
 WORKER_NAMES = ("desk-0", "desk-1")
 
 
@@ -107,6 +108,49 @@ def check_streams(pool, expected):
             else:
                 choices = [item for event in read_events(response) for item in event["choices"]]
                 assert group_choices(choices) == group_choices(stream["choices"]), name
+
+
+def read_file_content(pool, key, file_id):
+    with pool.open_request(f"/v1/files/{file_id}/content", key) as response:
+        assert response.status == 200, response.read()
+        return response.read().decode()
+
+
+def read_batch(pool, key, batch_id):
+    """Wait for the batch's end, and return it with the lines of its two result files."""
+
+    def get_ended_batch():
+        batch = pool.send_request(f"/v1/batches/{batch_id}", key)
+        return batch["status"] not in ("validating", "in_progress", "cancelling") and batch
+
+    result = {"batch": pool.wait_until(get_ended_batch)}
+    for name in "output", "error":
+        file_id = result["batch"][f"{name}_file_id"]
+        content = read_file_content(pool, key, file_id) if file_id else ""
+        result[name] = list(map(json.loads, content.splitlines()))
+    return result
+
+
+def summarize_batch(result):
+    """Omit what depends on the timing: the order of the lines, and their reused prefixes."""
+    lines = sorted(
+        (x["line"], x["id"], x["response"]["status_code"], x["response"]["body"].get("choices"))
+        for x in result["output"] + result["error"]
+    )
+    batch = result["batch"]
+    return batch["status"], batch["request_counts"], batch["usage"]["total_tokens"], lines
+
+
+def check_batches(pool, expected):
+    key = expected["keys"].get(BATCH_KEY_NAME)
+    for name, file in expected.get("files", {}).items():
+        assert pool.send_request(f"/v1/files/{file['record']['id']}", key) == file["record"], name
+        assert read_file_content(pool, key, file["record"]["id"]) == file["content"], name
+    for name, result in expected.get("batches", {}).items():
+        assert read_batch(pool, key, result["batch"]["id"]) == result, name
+    for name, result in expected.get("unfinished_batches", {}).items():
+        actual = read_batch(pool, key, result["batch"]["id"])
+        assert summarize_batch(actual) == summarize_batch(result), name
 
 
 def check_responses(pool, expected):

@@ -29,6 +29,7 @@ from tests.upgrade.stored_pool import FIXTURE_DIRECTORY, RELEASES
 pytestmark = pytest.mark.simulated
 
 TOKENIZER_DIGEST = "a" * 64
+UNVERSIONED_RELEASES = RELEASES[:4]  # their stores need every migration
 
 
 class HookedStore:
@@ -46,7 +47,7 @@ class HookedStore:
         return call_method
 
 
-@pytest.fixture(params=[*itertools.product(RELEASES, ["sqlite", "etcd"])], ids="-".join)
+@pytest.fixture(params=[*itertools.product(UNVERSIONED_RELEASES, ["sqlite", "etcd"])], ids="-".join)
 def open_backup(request, tmp_path, monkeypatch):
     """Return a function that opens a new copy of the backup."""
     monkeypatch.setattr("layerpool.migrations.policy.get_unix_time_s", lambda: 2e9)

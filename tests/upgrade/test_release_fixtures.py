@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.command_pool import CommandPool, read_events
 from tests.upgrade.stored_pool import (
     RELEASES,
+    check_batches,
     check_responses,
     check_streams,
     extract_fixture,
@@ -43,6 +44,7 @@ def test_stored_pool_opens_whole(tmp_path, release, store_name, is_restored):
         assert "memory_gb: 0.45" in overrides
         check_streams(pool, expected)
         check_responses(pool, expected)
+        check_batches(pool, expected)
         if listing := expected.get("final_key_listing"):  # a new request's reused prefix can vary
             wait_for_key_listing(pool, expected, listing, ["cached_token_count"])
 

@@ -18,13 +18,17 @@ from pathlib import Path
 from layerpool import __version__
 from tests.coordinator.command_pool import CommandPool
 from tests.models.llama.checkpoints import DEFAULT_SETTINGS, generate_tensors, write_checkpoint
-from tests.upgrade.request_recorder import STALL_TIMEOUT_S, RequestRecorder
+from tests.upgrade.batch_recorder import BatchRecorder
+from tests.upgrade.request_recorder import RequestRecorder
 from tests.upgrade.stored_pool import (
+    BATCH_KEY_NAME,
     FIXTURE_DIRECTORY,
     WORKER_NAMES,
+    check_batches,
     check_responses,
     check_streams,
     list_keys,
+    read_batch,
     start_stored_coordinators,
     start_stored_workers,
 )
@@ -34,14 +38,17 @@ KEY_OPTIONS = {
     "user": (),
     "limited": ("--max-tokens-per-day", 100_000, "--max-concurrent-requests", 8),
     "night": ("--priority", "batch", "--cache-group", "night"),
+    BATCH_KEY_NAME: ("--max-tokens-per-day", 100_000, "--max-concurrent-requests", 3),
     "revoked": (),
 }
 CHAT_TEMPLATE = "{% for m in messages %}{{ m.role }}: {{ m.content }}</s>{% endfor %}assistant:"
 
-# The only change to the release: certificates last 1,000 years instead of 10.
+# The only changes to the release: certificates and completion windows last 100 times longer.
 MAIN_SCRIPT = """
 from layerpool.cli.main import main
+from layerpool.gateway.batches import batches_api
 from layerpool.security import certificates
+batches_api.MAX_WINDOW_DAY_COUNT *= 100
 certificates.NODE_VALIDITY *= 100
 main()
 """
@@ -71,12 +78,12 @@ def write_llama_checkpoint(directory):
 
 
 def start_coordinators(pool, coordinator_count, *first_options):
-    model_path, options = pool.directory / "model", ("--stall-timeout-s", STALL_TIMEOUT_S)
-    pool.start_coordinator(0, model_path, *options, *first_options)
+    model_path = pool.directory / "model"
+    pool.start_coordinator(0, model_path, *first_options)
     pool.wait_for_log("c0", "Serving at")
     for index in range(1, coordinator_count):
         token = pool.read_access()["coordinator_token"]
-        pool.start_coordinator(index, model_path, *options, "--join", token)
+        pool.start_coordinator(index, model_path, "--join", token)
         pool.wait_for_log(f"c{index}", "Serving at")
 
 
@@ -90,10 +97,11 @@ def create_keys(pool):
     return keys
 
 
-def list_keys_after_start(directory, expected, is_restored):
+def list_keys_after_start(directory, expected, unfinished_batch_ids, is_restored):
     """Return what the release reports for a copy of the killed pool, or for its backup.
 
     The first listing precedes the workers' start, and the second follows the resumes.
+    The first call adds the results of the unfinished batches to `expected`.
     """
     with tempfile.TemporaryDirectory() as copy_name:
         copy_directory = Path(shutil.copytree(directory, Path(copy_name) / "pool"))
@@ -105,6 +113,10 @@ def list_keys_after_start(directory, expected, is_restored):
             start_stored_workers(pool, expected)
             check_streams(pool, expected)
             check_responses(pool, expected)
+            key, results = expected["keys"][BATCH_KEY_NAME], expected["unfinished_batches"]
+            for name, batch_id in unfinished_batch_ids.items():
+                results.setdefault(name, read_batch(pool, key, batch_id))
+            check_batches(pool, expected)
             time.sleep(3)
             return first_listing, list_keys(pool, expected)
 
@@ -122,14 +134,18 @@ def record_pool(pool, coordinator_count):
     time.sleep(5)
     pool.wait_for_status(access["admin_key"])
     recorder = RequestRecorder(pool, keys, coordinator_count)
-    recorder.record_requests()
+    batch_recorder = BatchRecorder(pool, keys)
+    batch_recorder.record_finished_batches()
+    recorder.record_requests(batch_recorder.start_unfinished_batches)
     for name in WORKER_NAMES:
         pool.run_command("limit", "--reset", "--data-directory", directory / name)
     pool.run_command("limit", "--memory-gb", 0.45, "--data-directory", directory / "desk-1")
     ports = [pool.get_port(index) for index in range(coordinator_count)]
     expected = recorder.expected | {"access": access, "keys": keys, "host": HOST, "ports": ports}
-    expected["backup_key_listing"], _ = list_keys_after_start(directory, expected, is_restored=True)
-    listings = list_keys_after_start(directory, expected, is_restored=False)
+    expected |= batch_recorder.expected | {"unfinished_batches": {}}
+    arguments = directory, expected, batch_recorder.unfinished_ids
+    expected["backup_key_listing"], _ = list_keys_after_start(*arguments, is_restored=True)
+    listings = list_keys_after_start(*arguments, is_restored=False)
     expected["key_listing"], expected["final_key_listing"] = listings
     return expected
 
