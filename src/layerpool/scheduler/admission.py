@@ -3,8 +3,10 @@
 from __future__ import annotations
 
 import math
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterator
+from itertools import accumulate
 
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT
 from layerpool.scheduler.key_shares import DOMINANT_SHARE, MIN_DOMINANT_SEQUENCE_COUNT, KeyShares
@@ -63,11 +65,9 @@ class AdmissionControl:
             return
         if head.first_bypass_id is None:
             head.first_bypass_id = next_sequence_id
-        earlier_count = sum(
-            sequence.reserved_token_count
-            for sequence in admitted
-            if sequence.sequence_id < head.first_bypass_id
-        )
+        earlier = [sequence for sequence in admitted if sequence.sequence_id < head.first_bypass_id]
+        earlier_count = sum(sequence.reserved_token_count for sequence in earlier)
+        earlier_count += self._prefixes.count_pinned_tokens(earlier)
         is_excluded = earlier_count > 0 and earlier_count + head.reserved_token_count > capacity
         if is_excluded or head.cache_token_count > capacity:
             self._bypassable_head = head
@@ -80,20 +80,10 @@ class AdmissionControl:
 
     def get_candidates(self, capacity: int) -> list[Sequence]:
         """Return the first waiting sequences that may be admitted now, each by itself."""
-        sequences = self._waiting.get_sequences(MAX_CANDIDATE_COUNT)
-        if not sequences:
+        if not (sequences := self._list_first_sequences(capacity)):
             return []
-        for sequence in sequences:
-            self._prefixes.match_prefix(sequence)
         head = sequences[0]
         head_count = 0 if head is self._bypassable_head else head.reserved_token_count
-        if not head_count and head.reserved_token_count < LARGE_HEAD_RATIO * capacity:
-            max_count = BYPASS_SIZE_RATIO * head.reserved_token_count
-            sequences = [
-                sequence
-                for sequence in sequences
-                if sequence is head or sequence.reserved_token_count <= max_count
-            ]
         return [
             sequence
             for sequence in sequences
@@ -104,6 +94,23 @@ class AdmissionControl:
             )
             and not self._prefixes.is_prefix_pending(sequence)
         ]
+
+    def _list_first_sequences(self, capacity: int) -> list[Sequence]:
+        """Return the queue's head, and the sequences whose size allows them to pass it."""
+        sequences = self._waiting.get_sequences(MAX_CANDIDATE_COUNT)
+        for sequence in sequences:
+            self._prefixes.match_prefix(sequence)
+        if (
+            sequences
+            and (head := sequences[0]) is self._bypassable_head
+            and head.reserved_token_count < LARGE_HEAD_RATIO * capacity
+        ):
+            max_count = BYPASS_SIZE_RATIO * head.reserved_token_count
+            return [
+                head,
+                *(other for other in sequences[1:] if other.reserved_token_count <= max_count),
+            ]
+        return sequences
 
     def find_fitting_sequences(self, capacity: int) -> set[Sequence]:
         """Return the waiting sequences that fit in memory together, or else one candidate."""
@@ -221,7 +228,32 @@ class AdmissionControl:
                 if missing_count <= 0:
                     return victims
         is_all = len(victims) == len(self._admitted)
-        return victims if is_all and head.cache_token_count <= capacity else []
+        if is_all and head.cache_token_count <= capacity:
+            return victims
+        return (
+            self._select_bypass_victims(victims, capacity) if head is self._bypassable_head else []
+        )
+
+    def _select_bypass_victims(self, victims: list[Sequence], capacity: int) -> list[Sequence]:
+        """Return the batch `victims` whose cache lets an interactive one pass the queue's head."""
+        victims = [sequence for sequence in victims if sequence.is_batch]
+        remaining_readers: dict[int, Counter[int]] = {}
+        freed_counts = list(
+            accumulate(
+                (
+                    victim.reserved_token_count
+                    + self._prefixes.count_unpinned_tokens(victim, remaining_readers)
+                    for victim in victims
+                ),
+                initial=0,
+            )
+        )
+        for sequence in self._list_first_sequences(capacity)[1:] if victims else ():
+            missing_count = self.reserved_token_count + sequence.reserved_token_count - capacity
+            is_ready = not (sequence.is_batch or self._prefixes.is_prefix_pending(sequence))
+            if is_ready and missing_count <= freed_counts[-1]:
+                return victims[: bisect_left(freed_counts, missing_count)]
+        return []
 
     def find_oversized_sequences(
         self, now_s: float, capacity: int, is_capacity_settled: bool

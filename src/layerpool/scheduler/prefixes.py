@@ -149,6 +149,15 @@ class PrefixCache:
             self.hit_ratio += weight * (sequence.prefix_length / sequence.length - self.hit_ratio)
             self._update_pending_block(sequence)
 
+    def count_pinned_tokens(self, admitted: Iterable[Sequence]) -> int:
+        """Return the entries of finished extents that the sequences of `admitted` read."""
+        lengths: dict[int, int] = {}
+        for sequence in admitted:
+            for key, length in sequence.prefix:
+                if key in self.finished:
+                    lengths[key] = max(lengths.get(key, 0), length)
+        return sum(lengths.values())
+
     def count_pinned_by_key(self, admitted: Iterable[Sequence]) -> Counter[str]:
         """Divide each pinned extent among its readers, in proportion to what they read."""
         readers: defaultdict[int, Counter[str]] = defaultdict(Counter)
