@@ -19,3 +19,9 @@ The errors file and the exit code follow the merged output. Only the extension o
 **Cost.** A job that lets each run overwrite the last one's output must now move that file, or pass `--new`. Each update parses both files.
 
 **Tests.** `tests/batches/test_result_files.py`; `test_a_rerun_keeps_the_answers_of_a_retry` and `test_another_input_replaces_no_output` in `tests/batches/test_clients.py`.
+
+**Three more of the kind**, from a new tester (a model) of the clients on 0.5.0. Two commands for one batch shared a temporary file, and corrupted the
+output. The parts of `split` had one output name. The fix above covers both. Third, `--retry` took the previous night's answers for those of a rewritten input,
+which that fix did not cover: its script still failed. A hidden file beside the output now has a digest of each answer's prompt, and `--retry` refuses a
+mismatch (`test_a_retry_refuses_the_answers_to_other_prompts`). A field in the results was rejected, since the output would then differ from the pool's file.
+An output of 0.5.0, of `batch attach` or of another client has no such record, and is trusted as before.

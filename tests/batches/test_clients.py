@@ -127,6 +127,16 @@ async def test_a_rerun_keeps_the_answers_of_a_retry(user, gateway, tmp_path):
     assert (tmp_path / "night.errors.jsonl").read_text() == ""
 
 
+async def test_a_retry_refuses_the_answers_to_other_prompts(user, tmp_path):
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)))
+    assert (await run_command(user, "run", path))[1] == 0
+    path.write_bytes(encode_lines([create_line(i, max_tokens=4) for i in range(3)]))
+    assert "Added 1 of 1" in (await run_command(user, "run", path, "--retry"))[0]
+    path.write_bytes(encode_lines([*create_lines(2), create_line(2, prompt="other")]))
+    output, exit_code = await run_command(user, "run", path, "--retry")
+    assert (exit_code, "another prompt for the custom_id 'r2'" in output) == (1, True)
+
+
 async def test_another_input_replaces_no_output(user, tmp_path):
     paths = [tmp_path / name for name in ("night.00", "night.01", "night.00.jsonl")]
     for line_count, path in enumerate(paths, 1):

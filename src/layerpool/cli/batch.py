@@ -64,7 +64,7 @@ def run_batch(
 
     pool = find_pool(urls, key, cluster, is_admin=False)
     files = ResultFiles(output or file.with_name(f"{get_file_stem(file)}.output.jsonl"), is_retry)
-    files.check_input(file)
+    files.read_input(file)
 
     def check_output() -> None:
         if not (is_new or is_retry):

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
-import stat
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, TypeVar
@@ -70,8 +69,6 @@ class BatchClient:
         `check_output` may refuse a new batch.
         """
         try:
-            if not stat.S_ISREG(path.stat().st_mode):
-                raise LayerpoolError(f"{path} is not a regular file; save the requests in one")
             with path.open("rb") as file:
                 digest = hashlib.file_digest(file, "sha256").hexdigest()
         except OSError as error:

@@ -15,6 +15,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
 from layerpool.cli.batch_client import Batch, BatchClient, FileError, NoCoordinatorError
+from layerpool.cli.batch_prompts import PromptRecord
 from layerpool.cli.batch_results import (
     has_content,
     merge_answers,
@@ -61,13 +62,20 @@ class ResultFiles:
             name: path.with_stem(f"{path.stem}.partial") for name, path in self.paths.items()
         }
         self._is_retry = is_retry
+        self._prompts: PromptRecord | None = None  # if the input is known
         self._error_count = 0  # of the lines that the output does not answer
 
-    def check_input(self, input_path: Path) -> None:
+    def read_input(self, input_path: Path) -> None:
         paths = *self.paths.values(), *self.partial_paths.values()
         if input_path.resolve() in [path.resolve() for path in paths]:
             output_path = self.paths["output"]
             raise LayerpoolError(f"--output {output_path} would overwrite the input {input_path}")
+        if input_path.exists() and not input_path.is_file():
+            raise LayerpoolError(f"{input_path} is not a regular file; save the requests in one")
+        self._prompts = PromptRecord(input_path, self.paths["output"])
+        if self._is_retry:
+            with _convert_file_errors(self.paths["output"]):
+                self._prompts.check_answers()
 
     def check_output_is_empty(self) -> None:
         with _convert_file_errors(path := self.paths["output"]):
@@ -99,6 +107,8 @@ class ResultFiles:
             answered_ids: set[str] = set()
             if has_ended or file_ids["output"]:
                 source_path = Path(directory, "output")
+                if has_ended and self._prompts:
+                    self._prompts.add_answers(source_path)
                 answered_ids = merge_answers(source_path, paths["output"], self._is_retry)
             errors = read_results(Path(directory, "error"))
             open_errors = [error for error in errors if error.custom_id not in answered_ids]
