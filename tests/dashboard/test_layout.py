@@ -205,7 +205,7 @@ async def test_button_stays_under_the_pointer(dashboard, status, gateway, has_ba
     status.warnings = banners if has_banner_at_first else []
     requests = []
 
-    async def record_drain(name, is_drained):
+    async def record_drain(name, is_drained, commit):
         requests.append((name, is_drained))
 
     gateway.backend.set_drained = record_drain

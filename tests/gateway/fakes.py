@@ -14,7 +14,7 @@ import aiohttp
 from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.errors import UnknownNodeError
 from layerpool.gateway.https import HttpsSettings
-from layerpool.gateway.keys.api_keys import ApiKeys
+from layerpool.gateway.keys.api_keys import KEY_PREFIX, ApiKeys
 from layerpool.gateway.server import serve_gateway
 from layerpool.history.recorder import Fact, Observation
 from layerpool.ledger.client import LedgerClient
@@ -239,7 +239,7 @@ class FakeBackend:
     def is_admitting(self):
         return self.refusal is None
 
-    async def set_drained(self, node, is_drained):
+    async def set_drained(self, node, is_drained, commit):
         if node != "desk-1":
             raise UnknownNodeError(f"no node is named {node!r}")
         (self.drained_nodes.add if is_drained else self.drained_nodes.discard)(node)
@@ -247,7 +247,7 @@ class FakeBackend:
     async def get_pool_limits(self):
         return self.pool_limits
 
-    async def set_rebalancing(self, is_enabled):
+    async def set_rebalancing(self, is_enabled, commit):
         self.is_rebalancing_enabled = is_enabled
 
     async def get_status(self):
@@ -309,6 +309,7 @@ class FaultyStore:
     def __init__(self, store):
         self._store = store
         self.is_down = False
+        self.can_confirm_keys = True  # also while `is_down`, as a store that refuses only writes
         self.read_count = 0
         self._lease_ids = []
         self.commits_allowed = asyncio.Event()
@@ -330,7 +331,12 @@ class FaultyStore:
 
     def watch_prefix(self, prefix):
         """It has the store's notifications, and its reads fail while this view is down."""
+        if prefix == KEY_PREFIX:
+            return self._store._watches.add_watch(Watch(prefix, self._confirm_keys))
         return self._store._watches.add_watch(Watch(prefix, self.get_prefix))
+
+    async def _confirm_keys(self, prefix):
+        return await (self._store if self.can_confirm_keys else self).get_prefix(prefix)
 
     async def commit(self, *arguments, **options):
         await self.commits_allowed.wait()

@@ -23,6 +23,7 @@ from layerpool.coordinator.identity.access import AccessService
 from layerpool.coordinator.identity.bootstrap import resolve_state, select_store_kind
 from layerpool.coordinator.identity.https import list_declared_hosts
 from layerpool.coordinator.identity.name_holder import NameRegistration
+from layerpool.coordinator.identity.rejoin import RejoinCheck
 from layerpool.coordinator.membership.node_directory import load_workers
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import (
@@ -121,7 +122,7 @@ async def open_node(
             await rollback_detector.check_sqlite_store(data_directory)
         store_kind = select_store_kind(config, state.store_kind)
 
-        member, registration = None, None
+        member, registration, rejoin_check = None, None, None
         store: SqliteStore | EtcdStore
         sqlite_store = None
         if state.store_kind == "sqlite" or (data_directory / SQLITE_FILE_NAME).exists():
@@ -133,6 +134,8 @@ async def open_node(
             if state.store_kind == "sqlite":
                 member.prepare_new_cluster()
             member.register_handlers(server)
+            rejoin_check = RejoinCheck(peer_list, policies, beacon)
+            rejoin_check.register_handlers(server)
             store = EtcdStore(member.create_cluster_client(), state.authority.pool_id)
         elif store_kind == "external":
             client = create_external_client(
@@ -173,7 +176,7 @@ async def open_node(
             await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
         _register_local_handlers(server, node, data_directory)
         access = AccessService(
-            state, credentials, store, policies, guard, lambda: peer_list.file.peers
+            state, credentials, store, policies, guard, lambda: peer_list.file.peers, rejoin_check
         )
         access.register_handlers(server)
         stack.callback((await server.start_listener(listen_address)).close)

@@ -42,6 +42,7 @@ from layerpool.coordinator.state import (
     AccessFile,
     read_access_file,
 )
+from layerpool.coordinator.storage.store_guard import StoreState
 from layerpool.desktop.discovery import announce_coordinator
 from layerpool.desktop.disk import describe_disk_error
 from layerpool.desktop.mounts import check_mounts
@@ -168,6 +169,7 @@ async def _serve_model(
         lambda: _read_lease_condition(node, model),
         lambda: node.policies.current.coordinators.values() if node.policies.current else (),
         WitnessService(node.guard, node.rollback_detector),
+        lambda: node.policies.is_current and node.guard.state is StoreState.CURRENT,
     )
     api_keys = coordinator.api_keys
     model_changed = asyncio.Event()

@@ -96,7 +96,8 @@ from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import Diagnosis, NodeStatus, PoolStatus
 from layerpool.security.interface import Credentials, PeerIdentity
 from layerpool.settings import Address, CoordinatorSettings
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import Commit, Store, StoreUnavailableError
+from layerpool.transport.channel_gate import ChannelGate
 from layerpool.transport.connection import Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
@@ -119,6 +120,10 @@ It exceeds the sum of `MAX_WATCH_DELAY_S`, `CONTROL_INTERVAL_S` and `LEASE_TTL_S
 logger = logging.getLogger(__name__)
 
 
+async def _set_flag(key: str, is_set: bool, commit: Commit) -> None:
+    await commit({key: b"1"} if is_set else {}, [] if is_set else [key])
+
+
 class Coordinator:
     """Implements the gateway's `PoolBackend`."""
 
@@ -133,9 +138,11 @@ class Coordinator:
         read_lease_condition: LeaseCondition | None = None,
         list_enrolled_addresses: Callable[[], Iterable[Address]] = tuple,
         witnesses: WitnessService | None = None,
+        is_policy_current: Callable[[], bool] = lambda: True,
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
         self.api_keys = ApiKeys(store)
+        self._channel_gate = ChannelGate(is_policy_current)
         self._witnesses = witnesses
         self._is_voting = is_voting
         self._list_enrolled_addresses = list_enrolled_addresses
@@ -178,6 +185,7 @@ class Coordinator:
             self._tasks,
             self._served_model,
             self._worker_filter.filter_report,
+            self._lease,
         )
         self._monitor = PoolMonitor(
             model.manifest,
@@ -205,14 +213,13 @@ class Coordinator:
         self._last_report = self._create_report()  # as last broadcast
 
     async def run(self) -> None:
+        weight_server = WeightServer(self._endpoint.link, lambda layer: None, self._model)
         handlers: dict[str, Handler] = {
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
             "ledger": self._ledger_host.serve_gateway,
-            "history": self._history_replicator.serve_peer,
-            "weights": WeightServer(
-                self._endpoint.link, lambda layer: None, self._model
-            ).serve_weights,
+            "history": self._channel_gate.guard_handler(self._history_replicator.serve_peer),
+            "weights": self._channel_gate.guard_handler(weight_server.serve_weights),
         }
         self._apply_revoked_certificates()
         async with self._endpoint.listen(
@@ -380,17 +387,17 @@ class Coordinator:
     async def probe_model(self, manifest: ModelManifest) -> PoolCapacity:
         return await self._model_probes.probe_model(manifest, self._describe_pool({})[0])
 
-    async def set_drained(self, node: str, is_drained: bool) -> None:
+    async def set_drained(self, node: str, is_drained: bool, commit: Commit) -> None:
         self._validate_node_name(node)
-        await self._set_flag(DRAINED_PREFIX + node, is_drained)
+        await _set_flag(DRAINED_PREFIX + node, is_drained, commit)
 
-    async def remove_node(self, node: str) -> None:
+    async def remove_node(self, node: str, commit: Commit) -> None:
         self._validate_node_name(node)
         if (session := self._workers.sessions.get(node)) and session.is_responsive:
             raise NodeConnectedError(f"{node!r} is connected; drain it and stop its worker first")
         if session:
             self._workers.remove_session(session)
-        await self._directory.remove_record(node)
+        await self._directory.remove_record(node, commit)
         self._state.drained_nodes.discard(node)
 
     def _validate_node_name(self, node: str) -> None:
@@ -435,18 +442,15 @@ class Coordinator:
                     await self._directory.synchronize_records(self._workers, self._pipeline_ids)
             await asyncio.sleep(MONITOR_INTERVAL_S)
 
-    async def set_rebalancing(self, is_enabled: bool) -> None:
-        await self._set_flag(REBALANCING_DISABLED_KEY, not is_enabled)
+    async def set_rebalancing(self, is_enabled: bool, commit: Commit) -> None:
+        await _set_flag(REBALANCING_DISABLED_KEY, not is_enabled, commit)
 
     async def get_pool_limits(self) -> PoolLimits:
         entry = await self._store.get(POOL_LIMITS_KEY)
         return decode_pool_limits(entry.value if entry else b"")
 
-    async def set_pool_limits(self, limits: PoolLimits) -> None:
-        await self._store.commit({POOL_LIMITS_KEY: encode_pool_limits(limits)})
-
-    async def _set_flag(self, key: str, is_set: bool) -> None:
-        await self._store.commit({key: b"1"} if is_set else {}, [] if is_set else [key])
+    async def set_pool_limits(self, limits: PoolLimits, commit: Commit) -> None:
+        await commit({POOL_LIMITS_KEY: encode_pool_limits(limits)})
 
     # Workers.
 
@@ -569,6 +573,7 @@ class Coordinator:
             self._broadcast_report()
             self._router.update_routing(self._state.layout)
             self._apply_revoked_certificates()
+            self._channel_gate.close_expired_connections()
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     # Leadership.

@@ -28,6 +28,7 @@ from layerpool.protocol.status import PoolStatus
 from layerpool.security.authority import read_token_expiry
 from layerpool.security.key_digests import get_key_id
 from layerpool.security.tokens import parse_join_token
+from layerpool.store.interface import Commit
 
 MIN_METRICS_INTERVAL_S = 0.25
 MINIMAL_CUTOVER_COUNT = 30
@@ -106,6 +107,10 @@ class AdminApi:
             web.get("/admin/usage", self._list_usage),
         ]
 
+    def _create_commit(self, request: web.Request) -> Commit:
+        """Return the function with which a route writes, on condition that its key is valid."""
+        return self._api_keys.create_commit(request[API_KEY].id)
+
     async def _get_health(self, request: web.Request) -> web.Response:
         is_ready = self._backend.is_ready()
         health = {"is_ready": is_ready, "is_admitting": is_ready or self._backend.is_admitting()}
@@ -147,7 +152,7 @@ class AdminApi:
 
     async def _set_drained(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _DrainBody)
-        await self._backend.set_drained(body.node, body.drained)
+        await self._backend.set_drained(body.node, body.drained, self._create_commit(request))
         return create_json_response(body)
 
     async def _get_join_command(self, request: web.Request) -> web.Response:
@@ -160,12 +165,12 @@ class AdminApi:
         return create_json_response({"command": command, "expires_unix_s": expiry_s})
 
     async def _remove_node(self, request: web.Request) -> web.Response:
-        await self._backend.remove_node(request.match_info["name"])
+        await self._backend.remove_node(request.match_info["name"], self._create_commit(request))
         return create_json_response({"node": request.match_info["name"], "is_removed": True})
 
     async def _set_rebalancing(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _RebalancingBody)
-        await self._backend.set_rebalancing(body.enabled)
+        await self._backend.set_rebalancing(body.enabled, self._create_commit(request))
         return create_json_response(body)
 
     async def _get_pool_limits(self, request: web.Request) -> web.Response:
@@ -173,7 +178,7 @@ class AdminApi:
 
     async def _set_pool_limits(self, request: web.Request) -> web.Response:
         limits = await read_struct(request, PoolLimits)
-        await self._backend.set_pool_limits(limits)
+        await self._backend.set_pool_limits(limits, self._create_commit(request))
         return create_json_response(limits)
 
     async def _probe_model(self, request: web.Request) -> web.Response:
@@ -182,7 +187,9 @@ class AdminApi:
 
     async def _create_key(self, request: web.Request) -> web.Response:
         body = await read_struct(request, _KeyBody)
-        secret = await self._api_keys.create_key(**msgspec.structs.asdict(body))
+        secret = await self._api_keys.create_key(
+            commit=self._create_commit(request), **msgspec.structs.asdict(body)
+        )
         key = await self._api_keys.find_key(get_key_id(secret))
         assert key is not None
         return create_json_response({"id": key.id, "name": key.name, "key": secret})
@@ -197,7 +204,9 @@ class AdminApi:
     async def _update_key(self, request: web.Request) -> web.Response:
         async with reserve_body(request):
             changes = await read_json_object(request)
-            settings = await self._api_keys.update_key(request.match_info["id"], changes)
+            settings = await self._api_keys.update_key(
+                request.match_info["id"], changes, self._create_commit(request)
+            )
         await synchronize_ledger(self._backend)
         return create_json_response(settings)
 
@@ -207,5 +216,5 @@ class AdminApi:
         return create_json_response({"usage": rows})
 
     async def _revoke_key(self, request: web.Request) -> web.Response:
-        await self._api_keys.revoke_key(request.match_info["id"])
+        await self._api_keys.revoke_key(request.match_info["id"], self._create_commit(request))
         return create_json_response({"id": request.match_info["id"], "is_revoked": True})

@@ -15,6 +15,7 @@ from layerpool.protocol.capacity import PoolCapacity
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
+from layerpool.store.interface import Commit
 
 
 class TokenStream(Protocol):
@@ -118,14 +119,16 @@ class PoolBackend(Protocol):
     async def probe_model(self, manifest: ModelManifest) -> PoolCapacity:
         """Have each usable worker time a layer of `manifest`. Needs no weights."""
 
-    async def set_drained(self, node: str, is_drained: bool) -> None:
+    # An administrator's changes write through `commit`.
+
+    async def set_drained(self, node: str, is_drained: bool, commit: Commit) -> None:
         """Raise `UnknownNodeError` for a node that is not in the status."""
 
-    async def remove_node(self, node: str) -> None:
+    async def remove_node(self, node: str, commit: Commit) -> None:
         """Forget a node and its drain. Raise `UnknownNodeError` or `NodeConnectedError`."""
 
     async def get_pool_limits(self) -> PoolLimits: ...
 
-    async def set_pool_limits(self, limits: PoolLimits) -> None: ...
+    async def set_pool_limits(self, limits: PoolLimits, commit: Commit) -> None: ...
 
-    async def set_rebalancing(self, is_enabled: bool) -> None: ...
+    async def set_rebalancing(self, is_enabled: bool, commit: Commit) -> None: ...

@@ -55,8 +55,9 @@ def create_authority_route(settings: HttpsSettings, api_keys: ApiKeys) -> web.Ro
             raise ApiError(404, "authority_not_found", message)
         body = settings.authority_pem.encode()
         response = web.Response(body=body, content_type="application/x-pem-file")
-        if "key_id" in request.query and (key := await api_keys.find_key(request.query["key_id"])):
-            response.headers[PROOF_HEADER] = compute_authority_proof(key.digest, body)
+        key_id = request.query.get("key_id")
+        if key_id and (digest := await api_keys.find_digest(key_id)):
+            response.headers[PROOF_HEADER] = compute_authority_proof(digest, body)
         return response
 
     return web.get(AUTHORITY_PATH, get_authority)

@@ -145,6 +145,7 @@ class RequestUpdates(Message, frozen=True):
 
 class GatewayHello(Message, frozen=True):
     gateway_id: str
+    ledger_claim: str  # as in the gateway's store; its lease id is unknown to any other store
 
 
 class FlushRequest(Message, frozen=True):

@@ -218,10 +218,14 @@ class _SimulatedAdminClient(AdminClient):
         )
 
     def set_drained(self, node: str, is_drained: bool) -> None:
-        self._call_coordinator(lambda service: service.set_drained(node, is_drained))
+        self._call_coordinator(
+            lambda service: service.set_drained(node, is_drained, service.api_keys.store.commit)
+        )
 
     def set_rebalancing(self, is_enabled: bool) -> None:
-        self._call_coordinator(lambda service: service.set_rebalancing(is_enabled))
+        self._call_coordinator(
+            lambda service: service.set_rebalancing(is_enabled, service.api_keys.store.commit)
+        )
 
     def _call_coordinator(
         self, call: Callable[[Coordinator], Coroutine[Any, Any, Result]]

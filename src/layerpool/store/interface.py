@@ -23,6 +23,18 @@ class Entry(NamedTuple):
     revision: int  # of the last write to the key; positive
 
 
+class Commit(Protocol):
+    """`Store.commit`, or a function that adds conditions to it."""
+
+    async def __call__(
+        self,
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str] = ...,
+        expected_revisions: Mapping[str, int] = ...,
+        /,
+    ) -> int | None: ...
+
+
 class Store(Protocol):
     """Linearizable key-value store. Every call returns or raises within a few seconds."""
 

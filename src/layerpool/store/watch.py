@@ -17,6 +17,8 @@ from layerpool.environment import get_boot_time_s
 from layerpool.store.interface import Entry, StoreUnavailableError
 
 MAX_WATCH_DELAY_S = 0.75
+MAX_AUTHORITY_AGE_S = 2.0
+"""A copy of the keys or the policy grants access for this long after the store has confirmed it."""
 RETRY_INTERVAL_S = 1.0
 MIN_WAIT_S = 0.05  # bounds the rate of a reader whose own failing commits invalidate its watch
 
@@ -36,6 +38,8 @@ class Watch:
         self._max_age_s = max_age_s
         self._entries: Mapping[str, Entry] | None = None
         self._confirmed_s = -math.inf  # `_entries` were current at some time since then
+        self._handled_entries: Mapping[str, Entry] | None = None  # by `follow_changes`
+        self._handled_s = -math.inf  # `_confirmed_s` of those, once `_entries` has replaced them
         self._invalidation_count = 0
         self._read_invalidation_count = 0  # at the start of the read that gave `_entries`
         self._changed = asyncio.Event()
@@ -45,6 +49,16 @@ class Watch:
         """None if no read has started and succeeded since the last invalidation."""
         is_valid = self._read_invalidation_count == self._invalidation_count
         return self._entries if is_valid else None
+
+    @property
+    def handled_s(self) -> float:
+        """The boot time before which `follow_changes` has handled all changes."""
+        if self._entries is not self._handled_entries:
+            return self._handled_s
+        return get_boot_time_s() if self._is_known_current() else self._confirmed_s
+
+    def _is_known_current(self) -> bool:
+        return self._max_age_s == math.inf and self.cached_entries is not None
 
     async def get_entries(self) -> Mapping[str, Entry]:
         """Return the entries in key order, or raise `StoreUnavailableError`.
@@ -59,7 +73,7 @@ class Watch:
         self._changed.clear()
         entries = await self._read_prefix(self.prefix)
         if entries != self._entries:
-            self._entries = entries
+            self._handled_s, self._entries = self.handled_s, entries
         self._confirmed_s, self._read_invalidation_count = start_s, invalidation_count
         assert self._entries is not None
         return self._entries
@@ -73,15 +87,16 @@ class Watch:
 
     async def follow_changes(self, handle_change: Callable[[], Awaitable[object]]) -> NoReturn:
         """Await `handle_change` at the start and after each change, until it has succeeded."""
-        handled_entries = None
         while True:
             with contextlib.suppress(StoreUnavailableError):
-                if (entries := await self.get_entries()) is not handled_entries:
+                if (entries := await self.get_entries()) is not self._handled_entries:
                     await handle_change()
-                    handled_entries = entries
+                    self._handled_entries = entries
             await self.wait_for_change(RETRY_INTERVAL_S)
 
     def invalidate_entries(self) -> None:
+        if self._is_known_current():
+            self.confirm_entries(get_boot_time_s())
         self._invalidation_count += 1
         self._changed.set()
 

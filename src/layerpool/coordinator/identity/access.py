@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Iterator
 import msgspec
 
 from layerpool import __version__
+from layerpool.coordinator.identity.rejoin import RejoinCheck
 from layerpool.coordinator.membership.node_directory import ENROLLED_WORKER_PREFIX, load_workers
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import CoordinatorState, StoreKind
@@ -58,6 +59,7 @@ class EnrollCoordinator(Request):
     version: str
     protocol_version: int
     original_tokenizer_digest: str = ""
+    address_proofs: list[bytes] = msgspec.field(default_factory=list)  # from the `Beacon`
 
 
 class CoordinatorGrant(msgspec.Struct):
@@ -136,7 +138,10 @@ class AccessService:
         policies: PolicyCache,
         guard: StoreGuard,
         list_etcd_peer_names: Callable[[], Iterable[str]] = tuple,
+        rejoin_check: RejoinCheck | None = None,
     ) -> None:
+        """`list_etcd_peer_names` and `rejoin_check` are for managed etcd."""
+        self._rejoin_check = rejoin_check
         self._authority = state.authority
         self._store_kind = state.store_kind
         self._credentials = credentials
@@ -274,7 +279,7 @@ class AccessService:
                 policy = await self._policies.refresh_policy(self._store)
         except (StoreUnavailableError, TimeoutError) as error:
             # The store may need this very coordinator to regain its quorum.
-            if role == "worker" or self._policies.current is None:
+            if role == "worker" or self._rejoin_check is None or self._policies.current is None:
                 raise StoreUnavailableError("the store is unavailable") from error
             policy = self._policies.current
             is_quorum_needed = len({*policy.coordinators, *self._list_etcd_peer_names()}) > 1
@@ -284,7 +289,7 @@ class AccessService:
         if (
             record is None
             or record.is_revoked
-            or (is_quorum_needed and await self._guard.has_witnessed_revocation(request.token_id))
+            or (is_quorum_needed and await self._is_revoked_elsewhere(request))
         ):
             raise LayerpoolError(f"join token {request.token_id} is revoked")
         expiry_s = record.expires_at_s if expiry_s is None else expiry_s
@@ -299,37 +304,57 @@ class AccessService:
             )
         return identity, policy
 
+    async def _is_revoked_elsewhere(self, request: EnrollWorker | EnrollCoordinator) -> bool:
+        """Return whether a worker or a peer knows that the token of `request` is revoked."""
+        assert isinstance(request, EnrollCoordinator) and self._rejoin_check is not None
+        if await self._guard.has_witnessed_revocation(request.token_id):
+            return True
+        return await self._rejoin_check.has_peer_revoked_token(
+            request.token_id, request.address, request.address_proofs
+        )
+
     async def _renew_certificate(self, request: RenewCertificate, peer: PeerIdentity) -> str:
+        (await self._policies.refresh_policy(self._store)).check_not_revoked(peer)
         return self._authority.issue_node_certificate(peer, request.public_key_pem)
 
-    async def _update_policy(self, modify: Callable[[PoolPolicy], None]) -> PoolPolicy:
+    async def _update_policy(
+        self, author: PeerIdentity, modify: Callable[[PoolPolicy], None]
+    ) -> PoolPolicy:
+        """Commit the change, on condition that `author` is not revoked."""
+
+        def modify_as_author(policy: PoolPolicy) -> None:
+            policy.check_not_revoked(author)
+            modify(policy)
+
         self._guard.check_not_outdated()  # the current store would lack the change
-        policy = await self._policies.update_policy(self._store, modify)
+        policy = await self._policies.update_policy(self._store, modify_as_author)
         await self._guard.record_access_change()
         return policy
 
-    async def _create_token(self, request: CreateToken, peer: object) -> str:
+    async def _create_token(self, request: CreateToken, peer: PeerIdentity) -> str:
         record = create_token_record(request.role, request.label[:200], request.validity_s)
-        policy = await self._update_policy(lambda policy: policy.tokens.append(record))
+        policy = await self._update_policy(peer, lambda policy: policy.tokens.append(record))
         return format_pool_token(self._authority, policy, record)
 
     async def _list_access(self, _: Request, peer: object) -> AccessListing:
         workers = sorted((await load_workers(self._store)).values())
         return AccessListing(await self._policies.refresh_policy(self._store), workers)
 
-    async def _change_model(self, request: ChangeModel, peer: object) -> None:
-        await self._update_policy(lambda policy: policy.change_model(request.model, request.source))
+    async def _change_model(self, request: ChangeModel, peer: PeerIdentity) -> None:
+        await self._update_policy(
+            peer, lambda policy: policy.change_model(request.model, request.source)
+        )
 
-    async def _revoke_token(self, request: RevokeToken, peer: object) -> None:
+    async def _revoke_token(self, request: RevokeToken, peer: PeerIdentity) -> None:
         def mark_revoked(policy: PoolPolicy) -> None:
             record = policy.find_token(request.token_id)
             if record is None:
                 raise LayerpoolError(f"the pool has no join token with id {request.token_id!r}")
             record.is_revoked = True
 
-        await self._update_policy(mark_revoked)
+        await self._update_policy(peer, mark_revoked)
 
-    async def _revoke_node(self, request: RevokeNode, peer: object) -> bool:
+    async def _revoke_node(self, request: RevokeNode, peer: PeerIdentity) -> bool:
         name = request.name
         if name == self._credentials.identity.name:
             raise LayerpoolError(f"revoke coordinator {name} from another coordinator")
@@ -343,7 +368,7 @@ class AccessService:
             policy.https_hosts.pop(name, None)
             policy.revoked_nodes[name] = len(policy.tokens)
 
-        await self._update_policy(mark_revoked)
+        await self._update_policy(peer, mark_revoked)
         return is_known
 
     async def _is_known_node(self, name: str) -> bool:

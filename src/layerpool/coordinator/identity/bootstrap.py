@@ -190,6 +190,7 @@ async def _enroll_coordinator(
         __version__,
         PROTOCOL_VERSION,
         model.original_tokenizer_digest,
+        beacon.address_proofs,  # so each attempt has those that have arrived since
     )
     grant, _ = await call_with_token(
         token, lambda: [*beacon.senders, *addresses], request, CoordinatorGrant

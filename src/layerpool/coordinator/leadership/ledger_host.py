@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 
 from layerpool.coordinator.storage.control_state import LEDGER_KEY, ControlState, format_claim
@@ -52,6 +52,7 @@ class LedgerHost:
         self._claim_s = get_time_s()
         self._claim_task: asyncio.Task[None] | None = None
         self._connections: set[Connection] = set()  # of other coordinators' gateways
+        self._registered_names: Collection[str] = ()
 
     @property
     def is_unreachable(self) -> bool:
@@ -61,6 +62,10 @@ class LedgerHost:
         return get_time_s() - max(self._claim_s, self.client.disconnected_s) > UNREACHABLE_TIMEOUT_S
 
     def apply_control_state(self, state: ControlState) -> None:
+        self._registered_names = state.coordinators.keys()
+        for connection in self._connections:
+            if connection.peer.name not in self._registered_names:
+                connection.close()
         claim: tuple[str, int, Address | None] | None = None
         if state.ledger is not None:
             value, revision = state.ledger
@@ -75,7 +80,7 @@ class LedgerHost:
             if previous is not None:
                 previous.cancel()
             if claim is not None:
-                follow = self._follow_claim(previous, claim[1], claim[2], self._lease.lease_id)
+                follow = self._follow_claim(previous, *claim, self._lease.lease_id)
                 self._claim_task = self._tasks.start_task(follow)
 
     async def update_claim(self, state: ControlState, lease_id: int) -> None:
@@ -88,11 +93,18 @@ class LedgerHost:
             await self._store.commit({LEDGER_KEY: claim}, [], {LEDGER_KEY: 0}, lease_id)
 
     async def serve_gateway(self, connection: Connection) -> None:
-        """Close the connection unless the ledger runs here; the gateway then connects again."""
+        """Serve a gateway that has a lease in this ledger's store.
+
+        Any other cannot verify keys or read requests. Its connection closes, and it connects again.
+        """
         if connection.peer.role != "coordinator":
             raise PeerRefusedError(f"{connection.peer.name!r} is not a coordinator of this pool")
         hello, _ = await connection.receive_expected(GatewayHello)
-        if (service := self.service) is None:
+        own_claim = format_claim(self._endpoint.name, self._lease.lease_id)
+        is_member = (
+            hello.ledger_claim == own_claim and connection.peer.name in self._registered_names
+        )
+        if (service := self.service) is None or not is_member:
             return
         connection.send(self._model)
         self._connections.add(connection)
@@ -107,6 +119,7 @@ class LedgerHost:
     async def _follow_claim(
         self,
         previous: asyncio.Task[None] | None,
+        value: str,
         revision: int,
         address: Address | None,
         lease_id: int,
@@ -117,8 +130,8 @@ class LedgerHost:
             try:
                 if address is None:
                     await self._run_ledger(revision, lease_id)
-                else:
-                    await self._connect_gateway(address)
+                elif self._lease.is_held:
+                    await self._connect_gateway(address, value)
             except (StoreUnavailableError, LedgerSupersededError, *CONNECTION_ERRORS) as error:
                 logger.debug("the connection to the request ledger has ended: %r", error)
             await asyncio.sleep(RETRY_DELAY_S)
@@ -137,10 +150,10 @@ class LedgerHost:
             for connection in self._connections:
                 connection.close()
 
-    async def _connect_gateway(self, address: Address) -> None:
+    async def _connect_gateway(self, address: Address, claim: str) -> None:
         await self.client.wait_for_reporter()
         async with self._endpoint.connect(address, "ledger", "coordinator") as connection:
-            connection.send(GatewayHello(self.client.gateway_id))
+            connection.send(GatewayHello(self.client.gateway_id, claim))
             if (await connection.receive_expected(ServedModel))[0] != self._model:
                 raise PeerRefusedError(f"{connection.peer.name!r} serves another model")
             try:

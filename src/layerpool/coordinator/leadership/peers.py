@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from layerpool.coordinator.storage.lease import Lease
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import (
@@ -25,6 +26,7 @@ from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet
 
 RECONNECT_DELAY_S = 0.2
+LEASE_POLL_INTERVAL_S = 0.05
 REPORT_TIMEOUT_S = 1.5
 STATUS_TIMEOUT_S = 1.0
 
@@ -49,7 +51,9 @@ class PeerLinks:
         tasks: TaskSet,
         model: ServedModel,
         filter_report: Callable[[CoordinatorReport], CoordinatorReport],
+        lease: Lease,
     ) -> None:
+        self._lease = lease
         self._filter_report = filter_report
         self._model = model
         self._endpoint = endpoint
@@ -109,6 +113,8 @@ class PeerLinks:
 
     async def _maintain_connection(self, peer: Peer) -> None:
         while True:
+            while not self._lease.is_held:  # the address may belong to a restored pool by now
+                await asyncio.sleep(LEASE_POLL_INTERVAL_S)
             try:
                 async with self._endpoint.connect(
                     peer.address, "peer", "coordinator"

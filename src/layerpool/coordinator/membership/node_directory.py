@@ -13,7 +13,7 @@ from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.security.interface import PeerIdentity
 from layerpool.settings import PauseReason
-from layerpool.store.interface import Store
+from layerpool.store.interface import Commit, Store
 
 NODES_KEY = "nodes"
 ENROLLED_WORKER_PREFIX = "security/nodes/"
@@ -112,20 +112,20 @@ class NodeDirectory:
             for name, record in changes.items()
             if name not in self._stored or _is_newer(record, self._stored[name])
         }
-        if not newer or await self._write_records(self._stored | newer):
+        if not newer or await self._write_records(self._stored | newer, self._store.commit):
             self._unsaved = {
                 name: record
                 for name, record in self._unsaved.items()
                 if record is not changes.get(name)
             }
 
-    async def remove_record(self, name: str) -> None:
+    async def remove_record(self, name: str, commit: Commit) -> None:
         """Forget the node, and its drain."""
         self._unsaved.pop(name, None)
         while True:
             await self._read_records()
             records = {key: record for key, record in self._stored.items() if key != name}
-            if await self._write_records(records, [DRAINED_PREFIX + name]):
+            if await self._write_records(records, commit, [DRAINED_PREFIX + name]):
                 return
 
     async def _read_records(self) -> None:
@@ -140,10 +140,10 @@ class NodeDirectory:
             self._revision = entry.revision
 
     async def _write_records(
-        self, records: dict[str, NodeRecord], deleted_keys: Iterable[str] = ()
+        self, records: dict[str, NodeRecord], commit: Commit, deleted_keys: Iterable[str] = ()
     ) -> bool:
         puts = {NODES_KEY: msgspec.json.encode(StoredNodes(records))}
-        revision = await self._store.commit(puts, list(deleted_keys), {NODES_KEY: self._revision})
+        revision = await commit(puts, list(deleted_keys), {NODES_KEY: self._revision})
         if revision:
             self._stored, self._revision = records, revision
         return bool(revision)

@@ -1,12 +1,15 @@
 """Datagrams by which a coordinator with an empty or old disk learns that its pool exists.
 
 They are unauthenticated hints: the receiver verifies each address by TLS before it relies on it.
+Each has a value for its destination, by which a process can prove that it listens at that address.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import hmac
+import secrets
 import socket
 import struct
 from collections.abc import AsyncIterator, Iterable
@@ -20,13 +23,15 @@ BEACON_INTERVAL_S = 0.3
 LISTEN_DURATION_S = 1.0
 MAX_SENDER_COUNT = 16
 
-_MAGIC = b"layerpool-beacon-1"
-_DATAGRAM = struct.Struct(f">{len(_MAGIC)}sH")  # magic, the sender's node port
+_MAGIC = b"layerpool-beacon-2"
+_DATAGRAM = struct.Struct(f">{len(_MAGIC)}sH32s")  # magic, the sender's node port, address proof
 
 
 class Beacon(asyncio.DatagramProtocol):
     def __init__(self, node_port: int) -> None:
         self.senders: list[Address] = []
+        self.address_proofs: list[bytes] = []  # the latest ones; changed in place
+        self._proof_key = secrets.token_bytes(32)
         self._node_port = node_port
         self._transport: Any = None
         self._start_time_s = asyncio.get_running_loop().time()
@@ -36,9 +41,15 @@ class Beacon(asyncio.DatagramProtocol):
 
     def datagram_received(self, data: bytes, source: tuple[Any, ...]) -> None:
         if len(data) == _DATAGRAM.size and data.startswith(_MAGIC):
-            sender = Address(source[0], _DATAGRAM.unpack(data)[1])
+            _, port, proof = _DATAGRAM.unpack(data)
+            sender = Address(source[0], port)
+            if proof not in self.address_proofs:
+                self.address_proofs[:] = [proof, *self.address_proofs][:MAX_SENDER_COUNT]
             if sender not in self.senders and sender.port < 65535:
                 self.senders = [sender, *self.senders][:MAX_SENDER_COUNT]
+
+    def compute_address_proof(self, node_address: Address) -> bytes:
+        return hmac.digest(self._proof_key, str(node_address).encode(), "sha256")
 
     async def wait_for_senders(self) -> list[Address]:
         """Return once the socket has been open long enough to hear every running coordinator."""
@@ -51,7 +62,8 @@ class Beacon(asyncio.DatagramProtocol):
             with contextlib.suppress(OSError, UnicodeError):
                 ip_address = await asyncio.to_thread(socket.gethostbyname, host)
                 destination = (ip_address, port + ENROLLMENT_PORT_OFFSET)
-                self._transport.sendto(_DATAGRAM.pack(_MAGIC, self._node_port), destination)
+                proof = self.compute_address_proof(Address(host, port))
+                self._transport.sendto(_DATAGRAM.pack(_MAGIC, self._node_port, proof), destination)
 
 
 @contextlib.asynccontextmanager

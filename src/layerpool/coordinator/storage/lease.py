@@ -43,6 +43,10 @@ class Lease:
         """Whether renewals have failed for longer than an election of the store explains."""
         return get_boot_time_s() > self._expiry_s + LAPSE_MARGIN_S
 
+    @property
+    def is_held(self) -> bool:
+        return self.is_valid(self.lease_id)
+
     def is_valid(self, lease_id: int) -> bool:
         return lease_id == self.lease_id != 0 and get_boot_time_s() < self._expiry_s
 

@@ -14,6 +14,7 @@ import msgspec
 
 from layerpool.coordinator.state import RESTORE_REMEDY, read_coordinator_file
 from layerpool.desktop.disk import describe_disk_error
+from layerpool.environment import get_boot_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.authority import get_token_id
@@ -21,6 +22,7 @@ from layerpool.security.files import Document, decode_document, write_document
 from layerpool.security.interface import PeerIdentity, Role
 from layerpool.settings import Address
 from layerpool.store.interface import Entry, Store
+from layerpool.store.watch import MAX_AUTHORITY_AGE_S, Watch
 from layerpool.transport.tasks import run_concurrently
 
 POLICY_KEY = "security/policy"
@@ -142,6 +144,10 @@ class PoolPolicy(Document):
     def is_revoked(self, identity: PeerIdentity) -> bool:
         return self.get_revoked_certificates().is_revoked(identity.name, get_token_id(identity))
 
+    def check_not_revoked(self, identity: PeerIdentity) -> None:
+        if self.is_revoked(identity):
+            raise LayerpoolError(f"the certificate of node {identity.name} is revoked")
+
 
 def create_token_record(role: Role, label: str, validity_s: int | None = None) -> TokenRecord:
     now_s = int(time.time())
@@ -175,6 +181,14 @@ class PolicyCache:
         self._save_task: asyncio.Task[None] | None = None
         self._save_deadline_s = 0.0
         self._has_save_failed = False
+        self._watch: Watch | None = None
+
+    @property
+    def is_current(self) -> bool:
+        """Whether `current` has each change that is older than `MAX_AUTHORITY_AGE_S`."""
+        return bool(
+            self._watch and get_boot_time_s() - self._watch.handled_s <= MAX_AUTHORITY_AGE_S
+        )
 
     def get_revoked_certificates(self) -> RevokedCertificates:
         return self.current.get_revoked_certificates() if self.current else RevokedCertificates()
@@ -191,7 +205,7 @@ class PolicyCache:
                 await asyncio.sleep(SAVE_RETRY_INTERVAL_S)
                 await self._save_policy()
 
-        watch = store.watch_prefix(POLICY_KEY)
+        watch = self._watch = store.watch_prefix(POLICY_KEY)
         await run_concurrently(
             watch.follow_changes(lambda: self.refresh_policy(store)), repeat_failed_saves()
         )

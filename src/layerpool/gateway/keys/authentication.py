@@ -6,7 +6,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from layerpool.gateway.http import ApiError, is_client_path
-from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys
+from layerpool.gateway.keys.api_keys import ApiKey, ApiKeys, create_invalid_key_error
 from layerpool.gateway.keys.loop_share import REQUEST_COST
 from layerpool.gateway.listener import Connections
 
@@ -26,7 +26,7 @@ def create_authentication(
             raise ApiError(401, "missing_api_key", "send the header `Authorization: Bearer KEY`")
         key = await api_keys.authenticate_key(secret.strip())
         if key is None:
-            raise ApiError(401, "invalid_api_key", "the API key is unknown or revoked")
+            raise create_invalid_key_error()
         connections.mark_authenticated(request)
         is_user_path = is_client_path(resource.canonical) or resource.canonical == "/metrics"
         if not is_user_path and not key.is_admin:

@@ -58,6 +58,7 @@ class GenerationContext:
     metrics: Metrics
     loop_shares: LoopShares
     schedule_report: Callable[[Generation, Urgency], None]
+    is_authorized: Callable[[str], bool]  # takes a key id
     request_log: RequestLog | None = None
     serials: Iterator[int] = field(default_factory=lambda: itertools.count(1))
 
@@ -82,6 +83,7 @@ class Generation:
         self.watcher_count = 0  # the readers that stream a background request
         self.progress_s = self.reported_s = get_time_s()
         self._context = context
+        self._key_id = record.request.api_key_id
         self._is_background = record.is_background
         self._is_batch = record.request.is_batch
         self._record_value_count = record.value_count
@@ -95,6 +97,7 @@ class Generation:
         self._cached_token_count: int | None = None  # if this gateway got the first token
         self._pipeline_id: int | None = None
         self._stream: TokenStream | None = None
+        self._is_withholding = False  # the stream's tokens, since its key may be revoked
         self._attempt: Attempt | None = None  # while its computation has no line in the log
         self._is_id_sent = True  # a client that names the request has its id
         self._is_new = False  # no leader can have a token of it
@@ -165,7 +168,7 @@ class Generation:
 
     def has_computed_since(self, time_s: float) -> bool:
         """Return whether it has progressed, and its stream is still open on the same pipeline."""
-        stream = self._stream
+        stream = None if self._is_withholding else self._stream
         return bool(stream and self.progress_s > time_s and stream.pipeline_id == self._pipeline_id)
 
     # Commands of the registry and of readers.
@@ -233,7 +236,7 @@ class Generation:
         self._context.schedule_report(self, Urgency.IMMEDIATE)
 
     def supervise_stream(self) -> None:
-        if self._stream is None and self._granted_count:
+        if self._granted_count and (self._stream is None or self._is_withholding):
             self._synchronize_stream()
         elif self._stream is not None and self._stream.pipeline_id != self._pipeline_id:
             self._pipeline_id = self._stream.pipeline_id  # a resume finds its cache there
@@ -460,6 +463,9 @@ class Generation:
     def _receive_tokens(self) -> None:
         stream, output, granted_count = self._stream, self.output, self._granted_count
         assert stream is not None
+        self._is_withholding = not self._context.is_authorized(self._key_id)
+        if self._is_withholding:
+            return
         start = len(output.token_ids)
         if token_ids := stream.token_ids[start:granted_count]:
             output.add_generated_tokens(token_ids, stream.logprobs)

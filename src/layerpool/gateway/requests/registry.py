@@ -101,6 +101,7 @@ class GenerationRegistry:
             metrics,
             api_keys.loop_shares,
             self._reports.schedule_report,
+            api_keys.is_authorized,
             request_log,
         )
         # By the digests of a model and its tokenizer. Earlier models only decode finished outputs.
