@@ -1,7 +1,5 @@
 """Batches that need several days of their key's daily limit."""
 
-import pytest
-
 from tests.batches.client import create_line, create_lines
 from tests.batches.test_batches import run_days
 from tests.gateway.fakes import get_expected_text, wait_until
@@ -9,7 +7,6 @@ from tests.gateway.fakes import get_expected_text, wait_until
 DAILY_TOKEN_COUNT = 100
 
 
-@pytest.mark.xfail(strict=True, reason="a request can be refunded only for its last charged day")
 async def test_cancelled_line_that_spans_two_days_is_not_charged(create_user, gateway):
     user = await create_user(gateway, max_tokens_per_day=DAILY_TOKEN_COUNT)
     gateway.backend.token_limit, gateway.backend.tokens_per_step = 1000, 10
@@ -29,7 +26,6 @@ async def test_cancelled_line_that_spans_two_days_is_not_charged(create_user, ga
     assert await user.key.read_usage(gateway) == (0, 0, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="a line that waits for a slot reserves the day's tokens")
 async def test_waiting_line_does_not_starve_the_line_that_has_the_slot(create_user, gateway):
     """Each line has 400 tokens, so any order needs at most two days."""
     user = await create_user(gateway, max_tokens_per_day=1000, max_concurrent_requests=1)

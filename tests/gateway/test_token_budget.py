@@ -63,9 +63,9 @@ async def test_usage_restarts_at_midnight(start_gateway, client, admin_session, 
 
     first, second = await start_gateway(), await start_gateway()
     for gateway in first, second:
-        gateway.backend.day_offset = 20_000 - gateway.backend.get_day_index()
+        gateway.backend.day_offset = 50_000 - gateway.backend.get_day_index()
     monkeypatch.setattr("layerpool.gateway.requests.errors.get_unix_time_s", lambda: DAY_S - 1)
-    await wait_until(lambda: first.ledger_host.service.ledger.accounts.day_index == 20_000)
+    await wait_until(lambda: first.ledger_host.service.ledger.accounts.day_index == 50_000)
     await read_json(client.post_completion(first))
     await first.stop()
     async with client.post_completion(second) as response:
@@ -80,8 +80,8 @@ async def test_usage_restarts_at_midnight(start_gateway, client, admin_session, 
     assert await read_counts() == (10, 104)
     rows = (await read_json(admin_session.get(f"{second.url}/admin/usage?days=2")))["usage"]
     assert [(row["day"], row["key_id"], row["completion_token_count"]) for row in rows] == [
-        ("2024-10-05", client.key_id, 7),
-        ("2024-10-04", client.key_id, 97),
+        ("2106-11-25", client.key_id, 7),
+        ("2106-11-24", client.key_id, 97),
     ]
     await read_json(admin_session.get(f"{second.url}/admin/usage?days=0"), 400)
 

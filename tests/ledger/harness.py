@@ -12,6 +12,7 @@ from layerpool.protocol.ledger import Admit, Chunk, NewChoice, Report, Usage
 
 RETENTION = Retention(interactive_s=60, background_s=120)
 PROMPT_TOKEN_COUNT = 3
+FIRST_DAY_INDEX = 20_000
 
 
 def create_admission(request_id, key_id="key", max_tokens=1000, **options):
@@ -29,7 +30,7 @@ class LedgerHarness:
     def __init__(self, **limits):
         self.limits = defaultdict(lambda: KeyLimits(**limits))
         self.store = {}
-        self.day_index = 20_000
+        self.day_index = FIRST_DAY_INDEX
         self.updates = defaultdict(list)  # by gateway id
         self._head = layout.Head()
         self._serial = 0
@@ -39,7 +40,7 @@ class LedgerHarness:
         """Lose the memory, and load what `open_ledger` loads."""
         accounts = Accounts(self.limits.__getitem__, self.read_usage())
         accounts.day_index = self.day_index
-        for day_index in self.day_index - 1, self.day_index:
+        for day_index in range(FIRST_DAY_INDEX, self.day_index + 1):
             accounts.days[day_index] = self.read_usage(day_index)
         self.ledger = RequestLedger(accounts, RetentionClock(RETENTION, self._head))
         for request_id, value in self.read_prefix(layout.ACTIVE_PREFIX).items():

@@ -51,7 +51,6 @@ class RequestFacts:
     sent_count: int = 0
     charged_usage: Usage = field(default_factory=Usage)  # in its last stored state
     final_result: tuple | None = None
-    has_refundable_charge: bool = True  # no day has ended since its admission
 
 
 @dataclass
@@ -318,8 +317,6 @@ class History:
 
     def advance_day(self):
         self.harness.advance_day()
-        for facts in self.requests.values():
-            facts.has_refundable_charge = False
 
     def change_limits(self):
         if not self.has_fixed_limits:
@@ -343,7 +340,9 @@ class History:
             counts[state.key_id] += max(state.reserved_count - charged_count, 0)
             running_counts[state.key_id] += state.phase is RequestPhase.RUNNING
         for key_id in KEY_IDS:
-            limits = self.harness.limits[key_id]
+            limits, accounts = self.harness.limits[key_id], self.ledger.accounts
+            reserved_count = accounts.by_key[key_id].reserved_count
+            assert accounts.count_used_tokens(key_id) + reserved_count == counts[key_id]
             assert counts[key_id] <= max(limits.max_tokens_per_day, self.committed_counts[key_id])
             if self.has_fixed_limits and limits.max_concurrent_requests:
                 assert running_counts[key_id] <= limits.max_concurrent_requests
@@ -381,7 +380,7 @@ class History:
         result = state.phase, state.token_count, state.cached_token_count, state.failure
         if state.phase in FINAL_PHASES:
             facts.final_result = facts.final_result or result
-            assert charged_count == state.token_count or not facts.has_refundable_charge
+            assert charged_count == state.token_count
         assert facts.final_result in (None, result)
 
     def check_stored_usage(self):

@@ -46,6 +46,7 @@ class LedgerChecker:
         self._confirmed_ids = set()  # of requests that a stored state has shown as confirmed
         self._covered_counts = Counter()  # of sent tokens that a stored state has covered
         self._admissions = {}  # by request id: the gateway's process, and the time
+        self._lowering_times_s = {}  # by key id: when a ledger last may have lowered its limit
         self._unreachable_times_s = defaultdict(float)  # by coordinator name, the latest time
 
     @contextlib.contextmanager
@@ -78,8 +79,15 @@ class LedgerChecker:
     def may_have_limit(self, key_id, name):
         return any(getattr(limits, name) for limits in self.possible_limits[key_id])
 
+    def record_lowered_limits(self):
+        for key_id, limits in self.possible_limits.items():
+            counts = [x.max_tokens_per_day or math.inf for x in limits]
+            if counts != sorted(counts):
+                self._lowering_times_s[key_id] = self._pool.clock.now_s
+
     def retire_limits(self):
         """Earlier limits end once every coordinator has the last, and no ledger has a write."""
+        self.record_lowered_limits()
         machines = [machine for machine in self._pool.coordinators if machine.service]
         if not any(machine.ledger and machine.ledger.writer.log for machine in machines):
             for key_id, limits in self.possible_limits.items():
@@ -206,7 +214,8 @@ class LedgerChecker:
         if not is_valid or (state.max_tokens and granted_count > state.max_tokens):
             self._fail("grant", f"{request_id} has {committed_count} tokens: {state}")
         # A refund to a past day waits for the end of the reservation.
-        is_deferred = state.charged_day_index < self._pool.day_index and state.reserved_count
+        has_past_charge = any(x < self._pool.day_index for x in state.daily_charges)
+        is_deferred = has_past_charge and state.reserved_count
         if not (state.lost_grants or is_deferred):
             max_count = state.token_count
         if not state.token_count <= usage.completion_token_count <= max_count:
@@ -250,8 +259,18 @@ class LedgerChecker:
             if client and self._is_id_unconfirmed(request_id, client, old):
                 client.was_closed = True
                 self._pool.counts["unconfirmed_id"] += 1
+            elif client and self._is_trimmed(request_id, new):
+                client.may_lose_reservation = True
+                self._pool.counts["trimmed_reservation"] += 1
             elif client and not client.may_lose_reservation and request_id not in self.exempt_ids:
                 self._fail("reservation", f"{request_id} was {old}, and is {new}")
+
+    def _is_trimmed(self, request_id, state):
+        """Whether its key's daily limit has fallen since its admission, and nothing closed it."""
+        self.record_lowered_limits()
+        lowering_s = self._lowering_times_s.get(state.key_id, -math.inf)
+        is_closed = state.phase is RequestPhase.CLOSED
+        return lowering_s >= self._admissions[request_id][1] and not is_closed
 
     def _is_id_unconfirmed(self, request_id, client, state):
         """Whether a fault of the gateway has kept the ledger from learning that the id was sent."""
@@ -352,6 +371,6 @@ class LedgerChecker:
             if ledger := machine.ledger:
                 tables = [ledger.requests.values(), ledger._idle, ledger.writer.unsaved]
                 tables += [x for y in ledger.accounts.by_key.values() for x in vars(y).values()]
-                if requests := [request for table in tables for request in table]:
-                    return f"the ledger has {requests[0]}"
+                if table := next(filter(None, tables), None):
+                    return f"the ledger has {table}"
         return None

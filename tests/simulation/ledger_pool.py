@@ -207,12 +207,21 @@ class LedgerPool(SimulatedPool):
 
     def _check_recovery(self):
         checker = self.ledger_checker
-        self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._find_unfinished_stream)
+        self._wait_until("liveness", LIVENESS_TIMEOUT_S, self._finish_streams)
         self._wait_until("settlement", LIVENESS_TIMEOUT_S, checker.find_unsettled_request)
         self.is_expiring = True
         self._wait_until("ledger leak", LEAK_TIMEOUT_S, self._expire_requests)
         self.is_expiring = False
         super()._check_recovery()
+
+    def _finish_streams(self):
+        """After a lowered limit, a background response would wait for the next day."""
+        for state in self.ledger_checker.states.values():
+            limits = self._limit_history[state.key_id][-1]
+            is_exhausted = state.is_background and state.reserved_count <= state.token_count
+            if is_exhausted and state.phase is RequestPhase.WAITING and limits.max_tokens_per_day:
+                self._set_limits(state.key_id, limits._replace(max_tokens_per_day=None))
+        return self._find_unfinished_stream()
 
     def _expire_requests(self):
         for request_ledger in filter(None, (machine.ledger for machine in self.coordinators)):

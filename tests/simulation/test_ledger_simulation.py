@@ -60,7 +60,8 @@ def close_pending_requests_of_healthy_gateways(monkeypatch):
 
 
 def resume_without_slot(monkeypatch):
-    replace_source(monkeypatch, RequestLedger, "_assign_slots", "requests[:limit]", "requests")
+    old_text = "self.accounts.get_limits(key_id).max_concurrent_requests"
+    replace_source(monkeypatch, RequestLedger, "_assign_slots", old_text, "None")
 
 
 def cancel_after_end(monkeypatch):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import math
 import operator
 from collections import defaultdict
@@ -23,20 +24,26 @@ from layerpool.store.interface import Page
 
 MAX_RESERVATION_STEP_TOKEN_COUNT = 1024
 MIN_DAILY_RESERVATION_STEP_COUNT = 16
+REVOCATION = Failure("invalid_api_key", "the API key was revoked")
+
+_get_priority = operator.attrgetter("priority")
 
 
 class KeyLimits(NamedTuple):
     max_concurrent_requests: int | None = None
     max_tokens_per_day: int | None = None  # prompt and output tokens in a UTC day
+    is_revoked: bool = False
 
 
 @dataclass(eq=False)
 class Account:
-    """The requests of one key. Each dictionary is an ordered set, oldest first."""
+    """The requests of one key. Each list is sorted by `Request.priority`."""
 
-    active: dict[Request, None] = field(default_factory=dict)
-    running: dict[Request, None] = field(default_factory=dict)
-    waiting: dict[Request, None] = field(default_factory=dict)
+    reservations: dict[Request, int] = field(default_factory=dict)  # each `uncharged_count`
+    reserved_count: int = 0  # the sum of `reservations`
+    running: list[Request] = field(default_factory=list)
+    waiting: list[Request] = field(default_factory=list)  # for a slot
+    exhausted: list[Request] = field(default_factory=list)  # they wait for daily tokens
     queued: dict[Request, None] = field(default_factory=dict)  # without the lines of batches
     lines: dict[Request, None] = field(default_factory=dict)  # of batches; running or waiting
     queued_lines: dict[Request, None] = field(default_factory=dict)
@@ -51,6 +58,15 @@ def count_limited_tokens(usage: Usage) -> int:
     return usage.prompt_token_count + usage.completion_token_count
 
 
+def _set_membership(requests: list[Request], request: Request, is_member: bool) -> None:
+    index = bisect.bisect_left(requests, request.priority, key=_get_priority)
+    is_listed = index < len(requests) and requests[index] is request
+    if is_member and not is_listed:
+        requests.insert(index, request)
+    elif is_listed and not is_member:
+        del requests[index]
+
+
 def _add_usage(usage: Usage, increments: list[int]) -> Usage:
     return Usage(
         *[count if count > 0 else 0 for count in map(operator.add, astuple(usage), increments)]
@@ -62,18 +78,25 @@ class Accounts:
 
     def __init__(self, get_limits: Callable[[str], KeyLimits], totals: dict[str, Usage]) -> None:
         self.get_limits = get_limits
-        self.day_index = 0  # `days` must have it
-        self.days: dict[int, dict[str, Usage]] = {}  # by day index and key id
+        self.day_index = 0
+        # By day index and key id. It must have today, and the `daily_charges` of each request.
+        self.days: dict[int, dict[str, Usage]] = {}
         self.by_key: defaultdict[str, Account] = defaultdict(Account)
         self._totals = totals
 
     def index_request(self, request: Request) -> None:
-        """Call this after a change of the request's phase, and after its first token."""
+        """Call this after a change of the request's phase or reservation, or its first token."""
         state, account = request.state, self.by_key[request.state.key_id]
+        account.reserved_count -= account.reservations.pop(request, 0)
+        if is_active(state) and (uncharged_count := request.uncharged_count):
+            account.reservations[request] = uncharged_count
+            account.reserved_count += uncharged_count
+        is_waiting = state.phase is RequestPhase.WAITING
+        is_exhausted = is_waiting and state.is_background and request.is_exhausted
+        _set_membership(account.running, request, state.phase is RequestPhase.RUNNING)
+        _set_membership(account.waiting, request, is_waiting and not is_exhausted)
+        _set_membership(account.exhausted, request, is_exhausted)
         for requests, is_member in (
-            (account.active, is_active(state) and request.state.reserved_count > 0),
-            (account.running, state.phase is RequestPhase.RUNNING),
-            (account.waiting, state.phase is RequestPhase.WAITING),
             (account.queued, request.is_queued and not state.is_batch_line),
             (account.lines, state.is_batch_line and state.phase in STARTED_PHASES),
             (account.queued_lines, request.is_queued and state.is_batch_line),
@@ -87,10 +110,30 @@ class Accounts:
         return count_limited_tokens(self.days[self.day_index].get(key_id, Usage()))
 
     def count_free_tokens(self, key_id: str) -> float:
+        return max(self._compute_balance(key_id), 0)
+
+    def trim_reservations(self, key_id: str) -> list[Request]:
+        """Lower the key's reservations to its limit, lowest priority first. Grants stay valid.
+
+        Returns the changed requests, which the caller must save.
+        """
+        requests = []
+        for request in sorted(self.by_key[key_id].reservations, key=_get_priority, reverse=True):
+            if (balance := self._compute_balance(key_id)) >= 0:
+                break
+            state = request.state
+            counts = state.reserved_count + int(balance), state.token_count, *state.grants.values()
+            if max(counts) < state.reserved_count:
+                request.update_state(reserved_count=max(counts))
+                self.index_request(request)
+                requests.append(request)
+        return requests
+
+    def _compute_balance(self, key_id: str) -> float:
+        """Return the key's daily limit minus its used and reserved tokens."""
         if (limit := self.get_limits(key_id).max_tokens_per_day) is None:
             return math.inf
-        reserved_count = sum(request.uncharged_count for request in self.by_key[key_id].active)
-        return max(limit - self.count_used_tokens(key_id) - reserved_count, 0)
+        return limit - self.count_used_tokens(key_id) - self.by_key[key_id].reserved_count
 
     def get_reservation_step(self, key_id: str) -> int:
         """Return the tokens by which the reservation of a batch's line grows."""
@@ -99,41 +142,50 @@ class Accounts:
 
     def charge_request(self, request: Request) -> Page:
         """Bring the key's usage up to date with `request`. Commit the result with its state."""
-        state, is_new_day = request.state, request.state.charged_day_index != self.day_index
-        # A refund to a past day waits for the reservation's end: today may have no capacity for it.
-        is_deferred = is_new_day and state.reserved_count > state.token_count
-        is_refundable = state.charged_day_index in self.days and not is_deferred
-        minimum = state.settled_usage if is_refundable else state.charged_usage
-        counts = map(max, astuple(request.compute_usage()), astuple(minimum))
-        changes = list(map(operator.sub, counts, astuple(state.charged_usage)))
+        state = request.state
+        changes = list(
+            map(operator.sub, astuple(request.compute_usage()), astuple(state.charged_usage))
+        )
         if not any(changes):
             return {}
-        increases, refunds = (
-            [max(change, 0) for change in changes],
-            [min(change, 0) for change in changes],
-        )
-        key_id, writes = state.key_id, Page()
-        for day_index, amounts in (self.day_index, increases), (state.charged_day_index, refunds):
-            if any(amounts):
-                day = self.days[day_index]
-                day[key_id] = _add_usage(day.get(key_id, Usage()), amounts)
-                writes[get_daily_usage_prefix(day_index) + key_id] = encode_usage(day[key_id])
-        self._totals[key_id] = _add_usage(self._totals.get(key_id, Usage()), changes)
-        writes[TOTAL_USAGE_PREFIX + key_id] = encode_usage(self._totals[key_id])
-        request.update_state(charged_usage=_add_usage(state.charged_usage, changes))
-        if is_new_day and any(increases):
-            settled_usage = _add_usage(state.charged_usage, refunds)
-            request.update_state(charged_day_index=self.day_index, settled_usage=settled_usage)
+        writes = self._add_charge(request, self.day_index, [max(change, 0) for change in changes])
+        excesses = [max(-change, 0) for change in changes]
+        for day_index, charge in sorted(state.daily_charges.items(), reverse=True):
+            # A refund to a past day waits for the reservation's end: today may lack its capacity.
+            if day_index == self.day_index or state.reserved_count <= state.token_count:
+                refunds = list(map(min, excesses, astuple(charge)))
+                excesses = list(map(operator.sub, excesses, refunds))
+                writes |= self._add_charge(request, day_index, [-count for count in refunds])
+        self.index_request(request)
         return writes
+
+    def _add_charge(self, request: Request, day_index: int, amounts: list[int]) -> Page:
+        if not any(amounts):
+            return {}
+        state, key_id, day = request.state, request.state.key_id, self.days[day_index]
+        day[key_id] = _add_usage(day.get(key_id, Usage()), amounts)
+        self._totals[key_id] = _add_usage(self._totals.get(key_id, Usage()), amounts)
+        charge = _add_usage(state.daily_charges.get(day_index, Usage()), amounts)
+        request.update_state(
+            charged_usage=_add_usage(state.charged_usage, amounts),
+            daily_charges=state.daily_charges | {day_index: charge},
+        )
+        return {
+            get_daily_usage_prefix(day_index) + key_id: encode_usage(day[key_id]),
+            TOTAL_USAGE_PREFIX + key_id: encode_usage(self._totals[key_id]),
+        }
 
     def check_admission(
         self, key_id: str, choice_count: int, prompt_count: int, queue_limit: int | None
     ) -> Failure | None:
         """Return why a request with `prompt_count` tokens cannot be admitted."""
+        if self.get_limits(key_id).is_revoked:
+            return REVOCATION
         if self.count_free_tokens(key_id) < prompt_count + choice_count:
             return self.explain_token_shortage(key_id, prompt_count, choice_count)
         account, limit = self.by_key[key_id], self.get_limits(key_id).max_concurrent_requests
-        started_count = len(account.running) + len(account.waiting) - len(account.lines)
+        started_count = sum(map(len, (account.running, account.waiting, account.exhausted)))
+        started_count -= len(account.lines)
         if limit is not None and started_count + choice_count > limit:
             message = f"this API key is limited to {limit} concurrent requests"
             return Failure("concurrency_limit_exceeded", f"{message}; retry when one has ended")

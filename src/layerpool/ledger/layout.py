@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import functools
 import math
+import operator
 from datetime import UTC, datetime
 
 import msgspec
+from msgspec.structs import astuple, replace
 
 from layerpool.protocol.ledger import STARTED_PHASES, Chunk, RequestPhase, RequestState, Usage
 
@@ -34,6 +36,16 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     model_id: str = ""  # empty if unknown
     uptime_s: float = 0.0  # in which a ledger has run
     serving_s: float = 0.0  # in which the pool could also generate tokens
+    day_index: int = 0  # to which usage is charged
+    clock_day_index: int = 0  # of the pool's wall clock, when it was last read
+
+    def follow_clock(self, clock_day_index: int) -> Head:
+        """Return the head at that day of the wall clock. Only an advance of it begins a day.
+
+        So a clock that is set back reopens no day, and one that was ahead delays no later day.
+        """
+        day_index = clock_day_index if clock_day_index > self.clock_day_index else self.day_index
+        return replace(self, day_index=day_index, clock_day_index=clock_day_index)
 
 
 class _StoredUsage(msgspec.Struct, kw_only=True):
@@ -92,8 +104,17 @@ def split_record(request_id: str, record: bytes) -> dict[str, bytes]:
     }
 
 
+def decode_head(value: bytes) -> Head:
+    return msgspec.msgpack.decode(value, type=Head)
+
+
 def decode_state(value: bytes) -> RequestState:
-    return _STATE_DECODER.decode(value)
+    state = _STATE_DECODER.decode(value)
+    if not state.charged_day_index:
+        return state
+    charge = Usage(*map(operator.sub, astuple(state.charged_usage), astuple(state.settled_usage)))
+    charges = {state.charged_day_index: charge}
+    return replace(state, daily_charges=charges, charged_day_index=0, settled_usage=Usage())
 
 
 def decode_chunk(value: bytes) -> Chunk:

@@ -2,7 +2,8 @@
 
 Invariants (journal/ledger.md):
 - A gateway sends no token beyond its grant, which is within the request's reservation.
-- A key's used and reserved tokens stay within its daily limit.
+- A key's used and reserved tokens stay within its daily limit. A lowered one keeps only grants.
+- A revoked key gets no admission and no grant.
 - A request is charged its reported tokens, or the grant of a gateway that has not reported.
 - A request with a pending id gets no grant, and holds nothing once its gateway is lost.
 - A final phase is set once, together with the output's length and its cached token count.
@@ -16,7 +17,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from layerpool.ledger import layout
-from layerpool.ledger.accounts import Accounts
+from layerpool.ledger.accounts import REVOCATION, Accounts, KeyLimits
 from layerpool.ledger.persistence import RequestWriter
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import RetentionClock
@@ -38,18 +39,21 @@ from layerpool.protocol.ledger import (
 from layerpool.store.interface import Page
 
 GATEWAY_TIMEOUT_S = 8.0
-"""After a change of its connection, a gateway loses each grant that it does not report by then."""
+"""After its failure or its new connection, a gateway loses each grant that it has not reported."""
 REASSIGNMENT_DELAY_S = 1.0  # in which the gateways connect to a new ledger
 HEARTBEAT_TIMEOUT_S = 1.5
 MAINTENANCE_INTERVAL_S = 0.5
 MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
+MAX_CONTINUED_REQUEST_COUNT = 256  # of one key at once, when it has daily tokens again
 UNSTORED_GRANT_ID = "unstored"  # in place of a gateway id
 
 
 @dataclass
 class _Gateway:
     is_connected: bool
-    changed_s: float | None  # of its connection; None once its grants were checked
+    changed_s: (
+        float | None
+    )  # when it connected or was last heard; None once its grants were checked
     reaches_leaders: bool = True
     failure_s: float = -math.inf  # when it disconnected, or when its next heartbeat is overdue
 
@@ -66,6 +70,7 @@ class RequestLedger:
         self._idle: dict[Request, None] = {}  # inactive requests, in the order of their last use
         self._assignment_s: float | None = clock.uptime_s + REASSIGNMENT_DELAY_S
         self._maintenance_s = clock.uptime_s
+        self._applied_limits: dict[str, KeyLimits] = {}  # by key id
 
     def add_request(self, request_id: str, state: RequestState) -> None:
         """Adopt a stored request. Its gateways have `GATEWAY_TIMEOUT_S` to report it."""
@@ -91,7 +96,8 @@ class RequestLedger:
 
     def disconnect_gateway(self, gateway_id: str) -> None:
         gateway = self._gateways[gateway_id]
-        gateway.is_connected, gateway.changed_s = False, self.clock.uptime_s
+        # A connection outlasts a power loss by seconds, so the last heartbeat dates the failure.
+        gateway.is_connected, gateway.changed_s = False, gateway.failure_s - HEARTBEAT_TIMEOUT_S
         gateway.failure_s = min(gateway.failure_s, self.clock.uptime_s)
         for request in self.requests.values():
             if request.serials.pop(gateway_id, None) is not None:
@@ -191,9 +197,7 @@ class RequestLedger:
             request.set_phase(RequestPhase.RUNNING)
             self._raise_grants(request)
         self._save_request(request, parts)
-        gateway = self._gateways.get(gateway_id)
-        if not (gateway and gateway.is_connected and gateway.reaches_leaders):
-            self._schedule_assignment()
+        self._schedule_assignment_from(gateway_id)
         return request
 
     def read_request(self, request: Request) -> None:
@@ -208,6 +212,11 @@ class RequestLedger:
         """
         if request.state.is_background and request.accepts_tokens:
             self._end_request(request, RequestPhase.CANCELLED)
+
+    def fail_request(self, request: Request, failure: Failure) -> None:
+        """End an unfinished background request."""
+        request.update_state(failure=failure)
+        self._end_request(request, RequestPhase.FAILED)
 
     def delete_request(self, request: Request) -> None:
         if request.state.phase is not RequestPhase.DELETED:
@@ -252,8 +261,7 @@ class RequestLedger:
                 self._stop_unread_request(request, is_interrupted=False)
                 self.release_request(request)
             elif request.state.phase in STARTED_PHASES:
-                request.update_state(failure=failure)
-                self._end_request(request, RequestPhase.FAILED)
+                self.fail_request(request, failure)
 
     def save_unsaved_requests(self) -> None:
         for request in list(self.writer.unsaved):
@@ -326,16 +334,16 @@ class RequestLedger:
         state = request.state
         if not state.is_background:
             return
-        self._schedule_assignment()
+        self._schedule_assignment_from(next(iter(state.grants), ""))
         if state.phase is not RequestPhase.CLOSED:
             return
         if self.accounts.count_free_tokens(state.key_id) >= state.max_tokens:
             request.update_state(reserved_count=state.max_tokens)
             request.set_phase(RequestPhase.WAITING)
         else:
-            failure = self.accounts.explain_token_shortage(state.key_id, 0, state.max_tokens)
-            request.update_state(failure=failure)
-            request.set_phase(RequestPhase.FAILED)
+            request.set_failure(
+                self.accounts.explain_token_shortage(state.key_id, 0, state.max_tokens)
+            )
 
     def _apply_status(self, gateway_id: str, request: Request, report: Report) -> None:
         state = request.state
@@ -351,8 +359,7 @@ class RequestLedger:
             request.set_phase(RequestPhase.COMPLETED)
         elif state.is_background:
             if report.status == "failed" and gateway_id in state.grants:
-                request.update_state(failure=report.failure)
-                request.set_phase(RequestPhase.FAILED)
+                request.set_failure(report.failure)
         elif report.status == "running":
             self._add_grant(gateway_id, request)
         else:
@@ -389,37 +396,52 @@ class RequestLedger:
             )
 
     def _raise_grants(self, request: Request) -> bool:
-        """Return whether a grant or the refusal has changed."""
-        state = request.state
+        """Return whether a grant, the refusal or the phase has changed.
+
+        A background request without daily tokens yields its slot, and waits for them.
+        """
+        state, had_refusal = request.state, bool(request.refusal)
+        if state.phase in STARTED_PHASES and self.accounts.get_limits(state.key_id).is_revoked:
+            if state.is_background:
+                request.set_failure(REVOCATION)
+            else:
+                request.refusal = REVOCATION
+            return not had_refusal
         if state.phase is not RequestPhase.RUNNING or state.is_id_pending:
             return False
-        reserved_count = state.reserved_count
         granted_count = min(state.token_count + GRANT_TOKEN_COUNT, state.max_tokens)
-        if reserved_count < granted_count:  # a closed request has resumed, or a line has grown
-            free_count = self.accounts.count_free_tokens(state.key_id)
-            share = free_count / request.choice_count
-            if state.is_batch_line:
-                step = self.accounts.get_reservation_step(state.key_id)
-                share = min(free_count, step) if reserved_count < state.token_count + step else 0
-            reserved_count = math.ceil(min(reserved_count + share, state.max_tokens))
-            granted_count = min(granted_count, reserved_count)
-            request.update_state(reserved_count=reserved_count)
-            self._index_request(request)
-        is_exhausted = state.max_tokens > reserved_count <= state.token_count
-        had_refusal, request.refusal = bool(request.refusal), None
-        if is_exhausted:
+        if state.reserved_count < granted_count:
+            self._extend_reservation(request)
+        reserved_count, request.refusal = request.state.reserved_count, None
+        granted_count = min(granted_count, reserved_count)
+        if request.is_exhausted and state.is_background:
+            request.set_phase(RequestPhase.WAITING)
+            return True
+        if request.is_exhausted:
             request.refusal = self.accounts.explain_token_shortage(
                 state.key_id, 0, 1, request.uncharged_count
             )
         min_step = 1 if granted_count == reserved_count else GRANT_STEP_TOKEN_COUNT
         if all(granted_count - count < min_step for count in state.grants.values()):
-            return is_exhausted != had_refusal
+            return request.is_exhausted != had_refusal
         request.update_state(
             grants={
                 gateway_id: max(count, granted_count) for gateway_id, count in state.grants.items()
             }
         )
         return True
+
+    def _extend_reservation(self, request: Request) -> None:
+        """Reserve free tokens for a line that has grown, or after a close or a lowered limit."""
+        state = request.state
+        free_count = self.accounts.count_free_tokens(state.key_id)
+        share = free_count / request.choice_count
+        if state.is_batch_line:
+            step = self.accounts.get_reservation_step(state.key_id)
+            share = min(free_count, step) if state.reserved_count < state.token_count + step else 0
+        reserved_count = max(state.reserved_count, state.token_count) + share
+        request.update_state(reserved_count=math.ceil(min(reserved_count, state.max_tokens)))
+        self._index_request(request)
 
     # Time.
 
@@ -437,11 +459,18 @@ class RequestLedger:
             self._evict_idle_requests()
 
     def apply_limits(self, key_ids: Iterable[str]) -> None:
+        """Unless a key's limits have changed, this visits only the requests that it changes."""
+        accounts = self.accounts
         for key_id in key_ids:
-            self._assign_slots(key_id)
-            for request in list(self.accounts.by_key[key_id].lines):
-                if request.refusal and self._raise_grants(request):  # as on a new day
+            account, limits = accounts.by_key[key_id], accounts.get_limits(key_id)
+            if limits != self._applied_limits.get(key_id):
+                self._applied_limits[key_id] = limits
+                for request in accounts.trim_reservations(key_id):
                     self._save_request(request)
+                for request in [*account.exhausted, *account.waiting, *account.running]:
+                    if self._raise_grants(request):
+                        self._save_request(request)
+            self._assign_slots(key_id)
 
     def _remove_lost_grants(self) -> None:
         oldest_s = self.clock.uptime_s - GATEWAY_TIMEOUT_S
@@ -462,6 +491,12 @@ class RequestLedger:
 
     def _schedule_assignment(self) -> None:
         self._assignment_s = self._assignment_s or self.clock.uptime_s
+
+    def _schedule_assignment_from(self, gateway_id: str) -> None:
+        """Have the background requests of `gateway_id` moved, unless it can compute them."""
+        gateway = self._gateways.get(gateway_id)
+        if not (gateway and gateway.is_connected and gateway.reaches_leaders):
+            self._schedule_assignment()
 
     def _assign_background_requests(self) -> None:
         """Give each unfinished background request one connected gateway, which computes it."""
@@ -494,21 +529,25 @@ class RequestLedger:
             self._save_request(request)
 
     def _assign_slots(self, key_id: str) -> None:
-        """Run as many of the key's requests as its limit allows: oldest first, batches last."""
+        """Run as many of the key's requests as its limits allow: oldest first, batches last."""
         account = self.accounts.by_key[key_id]
-        limit = self.accounts.get_limits(key_id).max_concurrent_requests
-        if not account.waiting and (limit is None or len(account.running) <= limit):
-            return
-        requests = sorted([*account.running, *account.waiting], key=account.lines.__contains__)
-        for request in requests[limit:] if limit else ():
-            if request in account.running:
-                request.set_phase(RequestPhase.WAITING)
-                self._save_request(request)
-        for request in requests[:limit]:
-            if request in account.waiting:
-                request.set_phase(RequestPhase.RUNNING)
+        for request in account.exhausted[:MAX_CONTINUED_REQUEST_COUNT]:
+            if not self.accounts.count_free_tokens(key_id):
+                break
+            self._extend_reservation(request)
+        running, waiting = account.running, account.waiting
+        limit = self.accounts.get_limits(key_id).max_concurrent_requests or math.inf
+        while True:
+            if len(running) < limit and waiting:
+                (request := waiting[0]).set_phase(RequestPhase.RUNNING)
                 self._raise_grants(request)
-                self._save_request(request)
+            elif len(running) > limit or (
+                waiting and running[-1].state.is_batch_line and not waiting[0].state.is_batch_line
+            ):
+                (request := running[-1]).set_phase(RequestPhase.WAITING)
+            else:
+                return
+            self._save_request(request)
 
     def _end_request(self, request: Request, phase: RequestPhase) -> None:
         request.set_phase(phase)

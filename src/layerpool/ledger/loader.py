@@ -8,9 +8,10 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from layerpool.ledger import layout
+from layerpool.ledger.accounts import Accounts
 from layerpool.ledger.committer import Committer
 from layerpool.ledger.ledger import RequestLedger
-from layerpool.ledger.reading import list_expired_usage_keys, read_inactive_state
+from layerpool.ledger.reading import list_expired_usage_keys, read_inactive_state, read_usage
 from layerpool.ledger.write_log import Transaction
 from layerpool.store.interface import Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
@@ -28,6 +29,14 @@ class _Load:
     def take_waiters(self) -> list[asyncio.Future[bool]]:
         waiters, self.waiters = self.waiters, []
         return [waiter for waiter in waiters if not waiter.done()]
+
+
+async def load_days(store: Store, accounts: Accounts, day_indexes: Iterable[int]) -> None:
+    """Give `accounts` the stored usage of each of these days that it lacks."""
+    new_indexes = [day_index for day_index in day_indexes if day_index not in accounts.days]
+    days = await asyncio.gather(*(read_usage(store, day_index) for day_index in new_indexes))
+    for day_index, day in zip(new_indexes, days, strict=True):
+        accounts.days.setdefault(day_index, day)
 
 
 class RequestLoader:
@@ -110,6 +119,8 @@ class RequestLoader:
         while load.callbacks or load.waiters:
             try:
                 state = await read_inactive_state(self._store, request_id)
+                if state is not None:
+                    await load_days(self._store, self._ledger.accounts, state.daily_charges)
             except StoreUnavailableError as error:
                 for waiter in load.take_waiters():
                     waiter.set_exception(error)

@@ -14,6 +14,13 @@ MAX_SCAN_DAY_COUNT = 366
 MAX_EXPIRED_KEY_COUNT = 1024
 
 
+async def read_day_index(store: Store, clock_day_index: int) -> int:
+    """Return the ledger's day, given that of the pool's wall clock."""
+    entry = await store.get(layout.HEAD_KEY)
+    head = layout.decode_head(entry.value) if entry else layout.Head()
+    return head.follow_clock(clock_day_index).day_index
+
+
 async def read_active_states(store: Store) -> dict[str, RequestState]:
     """Return the states by request id, in the order of their admission."""
     states = {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from dataclasses import dataclass, field
 from typing import Any
@@ -21,6 +22,7 @@ from layerpool.protocol.ledger import (
 
 MAX_TAIL_TOKEN_COUNT, MAX_TAIL_LOGPROB_BYTES = 256, 8192
 
+_SEQUENCE_NUMBERS = itertools.count()
 _NEXT_PHASES: dict[RequestPhase, set[RequestPhase]] = {
     **{phase: set(RequestPhase) for phase in STARTED_PHASES},
     RequestPhase.INTERRUPTED: {
@@ -49,6 +51,15 @@ class Request:
     # The gateways that get its updates, with the serial of each one's last report.
     serials: dict[str, int] = field(default_factory=dict)
     watcher_ids: set[str] = field(default_factory=set)
+    priority: tuple[bool, int] = field(init=False)  # sorts the oldest first, and batch lines last
+
+    def __post_init__(self) -> None:
+        self.priority = self.state.is_batch_line, next(_SEQUENCE_NUMBERS)
+
+    @property
+    def is_exhausted(self) -> bool:
+        """Whether its next token needs a larger reservation."""
+        return self.state.max_tokens > self.state.reserved_count <= self.state.token_count
 
     @property
     def is_queued(self) -> bool:
@@ -99,6 +110,10 @@ class Request:
             self.update_state(grants=grants, tail=Chunk(state.token_count), failure=None)
         if phase in (*FINAL_PHASES, RequestPhase.CLOSED, RequestPhase.DELETED):
             self.update_state(reserved_count=max(self.state.grants.values(), default=0))
+
+    def set_failure(self, failure: Failure | None) -> None:
+        self.update_state(failure=failure)
+        self.set_phase(RequestPhase.FAILED)
 
     def append_tokens(self, chunk: Chunk) -> int:
         """Return the number of new tokens. `chunk` must not begin after the known ones."""

@@ -9,7 +9,7 @@ from layerpool.ledger.requests import Request
 from layerpool.protocol.ledger import FINAL_PHASES, RequestPhase
 from layerpool.settings import PoolSettings
 
-ACTIVITY_STEPS_PER_RETENTION = 6  # a read restarts the retention time at most this often in it
+ACTIVITY_STEPS_PER_RETENTION = 6  # a request is kept for at most one such step too long
 
 
 class Retention(NamedTuple):
@@ -22,7 +22,19 @@ class Retention(NamedTuple):
 
     @property
     def activity_interval_s(self) -> float:
+        """The most by which a request's `activity_s` lags behind a client's use of it.
+
+        The ledger's saves may take half of it. A gateway's reports and their timer share the rest.
+        """
         return self.interactive_s / ACTIVITY_STEPS_PER_RETENTION
+
+    @property
+    def save_interval_s(self) -> float:
+        return self.activity_interval_s / 2
+
+    @property
+    def report_interval_s(self) -> float:
+        return self.activity_interval_s / 6
 
 
 class RetentionClock:
@@ -46,7 +58,7 @@ class RetentionClock:
 
     def is_activity_outdated(self, request: Request) -> bool:
         age_s = self.serving_s - request.state.activity_s
-        return not request.state.is_background and age_s > self.retention.activity_interval_s
+        return not request.state.is_background and age_s > self.retention.save_interval_s
 
     def get_expiry_threshold_s(self, is_background: bool) -> float:
         """Return the `activity_s` below which a request has expired."""

@@ -19,7 +19,7 @@ from layerpool.ledger.accounts import Accounts, KeyLimits
 from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.committer import Committer, HeadWriter
 from layerpool.ledger.ledger import RequestLedger
-from layerpool.ledger.loader import RequestLoader
+from layerpool.ledger.loader import RequestLoader, load_days
 from layerpool.ledger.reading import read_active_states, read_usage
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import Retention, RetentionClock
@@ -106,25 +106,24 @@ async def open_ledger(
     Raises `StoreUnavailableError` or `LedgerSupersededError`.
     """
     entry = await store.get(layout.HEAD_KEY)
-    head = msgspec.msgpack.decode(entry.value, type=layout.Head) if entry else layout.Head()
+    head = layout.decode_head(entry.value) if entry else layout.Head()
     head_writer = HeadWriter(store, claim, entry.revision if entry else 0, pool.record_store_change)
+    head = head.follow_clock(pool.get_day_index())
     await head_writer.commit_writes(head, {})
-    day_index = pool.get_day_index()
-    states, totals, today, yesterday, _ = await asyncio.gather(
-        read_active_states(store),
-        read_usage(store),
-        read_usage(store, day_index),
-        read_usage(store, day_index - 1),
-        keys.refresh_keys(),
+    states, totals, _ = await asyncio.gather(
+        read_active_states(store), read_usage(store), keys.refresh_keys()
     )
     accounts = Accounts(keys.get_limits, totals)
-    accounts.day_index, accounts.days = day_index, {day_index: today, day_index - 1: yesterday}
+    accounts.day_index = head.day_index
+    charged_days = (day_index for state in states.values() for day_index in state.daily_charges)
+    await load_days(store, accounts, {head.day_index, *charged_days})
     ledger = RequestLedger(accounts, RetentionClock(retention, head))
     for request_id, state in states.items():
         ledger.add_request(request_id, state)
     if head.model_id not in ("", model_id):
         ledger.end_model_requests()
-    return LedgerService(store, ledger, head_writer, is_lease_valid, keys, pool, model_id)
+    head = msgspec.structs.replace(head, model_id=model_id)
+    return LedgerService(store, ledger, head_writer, is_lease_valid, keys, pool, head)
 
 
 def _get_visible_state(request: Request) -> RequestState | Failure:
@@ -142,14 +141,14 @@ class LedgerService:
         is_lease_valid: Callable[[], bool],
         keys: KeyDirectory,
         pool: PoolView,
-        model_id: str,
+        head: layout.Head,
     ) -> None:
         self.ledger = ledger
         self._store = store
         self._is_lease_valid = is_lease_valid
         self._keys = keys
         self._pool = pool
-        self._model_id = model_id
+        self._head = head
         self._tasks = TaskSet()
         self._sessions: dict[str, GatewaySession] = {}
         self._loader = RequestLoader(store, ledger, self._tasks)
@@ -302,8 +301,8 @@ class LedgerService:
 
     def _create_head(self) -> layout.Head:
         clock = self.ledger.clock
-        return layout.Head(
-            model_id=self._model_id, uptime_s=clock.uptime_s, serving_s=clock.serving_s
+        return msgspec.structs.replace(
+            self._head, uptime_s=clock.uptime_s, serving_s=clock.serving_s
         )
 
     def _handle_commit_result(self) -> None:
@@ -333,9 +332,12 @@ class LedgerService:
 
     async def _update_day(self) -> None:
         accounts = self.ledger.accounts
-        while (day_index := self._pool.get_day_index()) not in accounts.days:
-            accounts.days.setdefault(day_index, await read_usage(self._store, day_index))
-        accounts.day_index = day_index
+        while True:
+            head = self._head.follow_clock(self._pool.get_day_index())
+            if head.day_index in accounts.days:
+                self._head, accounts.day_index = head, head.day_index
+                return
+            await load_days(self._store, accounts, [head.day_index])
 
     # Calls.
 

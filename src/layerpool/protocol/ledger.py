@@ -19,7 +19,7 @@ GRANT_STEP_TOKEN_COUNT = 64
 
 
 class RequestPhase(StrEnum):
-    WAITING = "waiting"  # for a slot of its key's concurrency limit
+    WAITING = "waiting"  # for a slot of its key's concurrency limit, or for daily tokens
     RUNNING = "running"  # has a slot; it is in the queue until its first token
     INTERRUPTED = "interrupted"  # by the pool, so it keeps its reserved tokens
     CLOSED = "closed"  # by its client, or with a pending id; a resume needs a new reservation
@@ -88,8 +88,10 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     pipeline_id: int | None = None
     failure: Failure | None = None
     charged_usage: Usage = Usage()  # what the key's stored usage includes
+    daily_charges: dict[int, Usage] = {}  # its refundable parts, by day index
+    # Only earlier releases wrote these two. `layout.decode_state` converts them to `daily_charges`.
     charged_day_index: int = 0  # of the last increase
-    settled_usage: Usage = Usage()  # the part charged before that day, which is never refunded
+    settled_usage: Usage = Usage()  # the part charged before that day
 
 
 ReportStatus = Literal[

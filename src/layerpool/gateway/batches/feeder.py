@@ -62,10 +62,10 @@ class Feeder:
     def get_wait_reason(self, key_id: str) -> WaitReason | None:
         if not self._backend.is_ready():
             return "workers"
-        if self._has_exhausted_line(key_id):
+        account = self._service.ledger.accounts.by_key[key_id]
+        if account.exhausted and not (account.running and account.running[-1] in account.lines):
             return "daily_token_limit"
-        is_idle = not self._service.ledger.accounts.by_key[key_id].lines
-        return self._wait_reasons.get(key_id) if is_idle else None
+        return None if account.lines else self._wait_reasons.get(key_id)
 
     async def load_requests(self, batch: BatchRecord, line_index: int) -> list[Request]:
         """Return the choices that the ledger has. They are always the first ones."""
@@ -132,9 +132,7 @@ class Feeder:
         )
 
     def _has_exhausted_line(self, key_id: str) -> bool:
-        has_limit = self._api_keys.get_limits(key_id).max_tokens_per_day is not None
-        lines = self._service.ledger.accounts.by_key[key_id].lines
-        return has_limit and any(request.refusal for request in lines)
+        return bool(self._service.ledger.accounts.by_key[key_id].exhausted)
 
     async def _admit_choices(
         self, key_id: str, line: PreparedLine, first_choice_index: int

@@ -242,10 +242,9 @@ class ApiKeys:
         return key.name if key else key_id
 
     def get_limits(self, key_id: str) -> KeyLimits:
-        key = self._keys.get(key_id)
-        return (
-            KeyLimits(key.max_concurrent_requests, key.max_tokens_per_day) if key else KeyLimits()
-        )
+        if (key := self._keys.get(key_id)) is None:
+            return KeyLimits()
+        return KeyLimits(key.max_concurrent_requests, key.max_tokens_per_day, key.is_revoked)
 
     async def refresh_keys(self) -> None:
         """Wait for a read that starts after this call. Concurrent callers share one read."""

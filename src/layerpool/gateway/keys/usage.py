@@ -10,7 +10,7 @@ from msgspec.structs import asdict
 from layerpool.gateway.backend import PoolBackend
 from layerpool.ledger.accounts import count_limited_tokens
 from layerpool.ledger.layout import format_day
-from layerpool.ledger.reading import read_usage
+from layerpool.ledger.reading import read_day_index, read_usage
 from layerpool.protocol.ledger import Synchronize, Usage
 from layerpool.store.interface import Store, StoreUnavailableError
 
@@ -27,7 +27,8 @@ async def synchronize_ledger(backend: PoolBackend) -> None:
 async def add_key_usage(backend: PoolBackend, store: Store, rows: list[dict[str, Any]]) -> None:
     """Add the total counts and today's tokens to the row of each key."""
     await synchronize_ledger(backend)
-    totals, today = await read_usage(store), await read_usage(store, backend.get_day_index())
+    today_index = await read_day_index(store, backend.get_day_index())
+    totals, today = await read_usage(store), await read_usage(store, today_index)
     for row in rows:
         row.update(asdict(totals.get(row["id"], Usage())))
         row["today_token_count"] = count_limited_tokens(today.get(row["id"], Usage()))
@@ -38,7 +39,7 @@ async def list_daily_usage(
 ) -> list[dict[str, Any]]:
     """Return a row for each day and key with usage, from today backwards."""
     await synchronize_ledger(backend)
-    today_index = backend.get_day_index()
+    today_index = await read_day_index(store, backend.get_day_index())
     return [
         {"day": format_day(day_index), "key_id": key_id, **asdict(usage)}
         for day_index in range(today_index, today_index - day_count, -1)

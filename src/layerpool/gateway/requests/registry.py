@@ -38,6 +38,7 @@ from layerpool.gateway.requests.reports import ReportSender
 from layerpool.gateway.requests.stored_models import load_model
 from layerpool.gateway.requests.table import GenerationTable
 from layerpool.gateway.requests.unstored_grants import UnstoredGrants
+from layerpool.ledger.accounts import REVOCATION
 from layerpool.ledger.client import CALL_TIMEOUT_S
 from layerpool.ledger.layout import get_record_key
 from layerpool.ledger.reading import read_record
@@ -48,7 +49,6 @@ from layerpool.protocol.ledger import (
     Access,
     Failure,
     Report,
-    Reports,
     RequestPhase,
     RequestState,
     RequestUpdate,
@@ -433,7 +433,7 @@ class GenerationRegistry:
             self._activate_generation(record).apply_update(self._assignments[request_id])
         except ApiError as error:
             report = Report(request_id, 0, "failed", failure=Failure(error.code, str(error)))
-            self._ledger.send_message(Reports([report]))
+            self._reports.send_message([report])
         finally:
             del self._assignments[request_id]
 
@@ -475,7 +475,7 @@ class GenerationRegistry:
             self.table.remove_generation(generation.request_id)
 
     async def _supervise_generations(self) -> None:
-        full_interval_s = min(FULL_SUPERVISION_INTERVAL_S, self._retention.activity_interval_s)
+        full_interval_s = min(FULL_SUPERVISION_INTERVAL_S, self._retention.report_interval_s)
         full_due_s = get_time_s()
         while True:
             await asyncio.sleep(SUPERVISION_INTERVAL_S)
@@ -516,12 +516,11 @@ class GenerationRegistry:
         now_s, record = get_time_s(), generation.record
         is_pending = generation.is_awaited and not (generation.has_ended or generation.error)
         is_pending &= generation.status != "closed" or record.is_background
-        is_revoked = self._api_keys.is_revoked(record.request.api_key_id)
-        if is_pending and now_s - generation.progress_s > self._stall_timeout_s:
+        if self._api_keys.is_revoked(record.request.api_key_id):
+            generation.end_readers(convert_failure(REVOCATION))
+        elif is_pending and now_s - generation.progress_s > self._stall_timeout_s:
             generation.end_readers(self._create_stall_error(generation), is_interrupted=True)
-        elif is_revoked and generation.status == "running":
-            generation.fail_computation(ApiError(401, "invalid_api_key", "the API key was revoked"))
-        is_due = now_s - generation.reported_s > self._retention.activity_interval_s
+        is_due = now_s - generation.reported_s > self._retention.report_interval_s
         if is_due and not record.is_background:  # restarts its retention time
             self._reports.schedule_report(generation, Urgency.PERIODIC)
 

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from layerpool.gateway.backend import PoolBackend
 from layerpool.gateway.requests.generation import Generation, Urgency
 from layerpool.ledger.client import LedgerClient
-from layerpool.protocol.ledger import Reports
+from layerpool.protocol.ledger import Report, Reports
 
 WATCHED_INTERVAL_S = 0.1
 WATCHED_INTERVALS_PER_PERIOD = 5
@@ -34,12 +34,16 @@ class ReportSender:
         for urgency in Urgency if includes_tokens else [Urgency.IMMEDIATE]:
             self._send_batch(self._queues[urgency])
 
+    def send_message(self, reports: list[Report]) -> None:
+        """Each message is also a heartbeat."""
+        self._ledger.send_message(Reports(reports, not self._backend.is_leader_unreachable()))
+
     async def send_forever(self) -> None:
         for interval_index in itertools.count(1):
             await asyncio.sleep(WATCHED_INTERVAL_S)
             self._send_batch(self._queues[Urgency.WATCHED])
             if interval_index % WATCHED_INTERVALS_PER_PERIOD == 0:
-                self._ledger.send_message(Reports([], not self._backend.is_leader_unreachable()))
+                self.send_message([])
                 queue = self._queues[Urgency.PERIODIC]
                 self._send_batch(itertools.islice(queue, MAX_PERIODIC_REPORT_COUNT))
 
@@ -55,7 +59,5 @@ class ReportSender:
                 queue.pop(generation, None)
         if self._ledger.is_connected:
             reports = [report for item in generations for report in item.create_reports()]
-            reaches_leaders = not self._backend.is_leader_unreachable()
             for start in range(0, len(reports), MAX_MESSAGE_REPORT_COUNT):
-                batch = reports[start : start + MAX_MESSAGE_REPORT_COUNT]
-                self._ledger.send_message(Reports(batch, reaches_leaders))
+                self.send_message(reports[start : start + MAX_MESSAGE_REPORT_COUNT])
