@@ -329,6 +329,10 @@ class FaultyStore:
         self.read_count += 1
         return await self._store.get_prefix(prefix, limit)
 
+    async def list_revisions(self, prefix, limit=0):
+        self._check()
+        return await self._store.list_revisions(prefix, limit)
+
     def watch_prefix(self, prefix):
         """It has the store's notifications, and its reads fail while this view is down."""
         if prefix == KEY_PREFIX:

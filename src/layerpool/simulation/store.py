@@ -150,6 +150,10 @@ class StoreClient:
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         return await self._call_server(lambda: self._server.get_prefix(prefix, limit))
 
+    async def list_revisions(self, prefix: str, limit: int = 0) -> dict[str, int]:
+        entries = await self.get_prefix(prefix, limit)
+        return {key: entry.revision for key, entry in entries.items()}
+
     async def commit(
         self,
         puts: Mapping[str, bytes] = MappingProxyType({}),

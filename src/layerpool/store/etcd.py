@@ -104,6 +104,13 @@ class EtcdStore:
             entries.update(self._decode_entries(items))
         return entries
 
+    async def list_revisions(self, prefix: str, limit: int = 0) -> dict[str, int]:
+        return {
+            key: entry.revision
+            async for items, _ in self._read_range_pages(prefix, limit, is_keys_only=True)
+            for key, entry in self._decode_entries(items).items()
+        }
+
     def watch_prefix(self, prefix: str) -> Watch:
         if self._watcher_task is None:
             watcher = EtcdWatcher(self._client, self._data_prefix, self._watches)

@@ -20,7 +20,7 @@ import msgspec
 from layerpool.environment import get_boot_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.security.https import describe_connection_error
-from layerpool.store.interface import StoreUnavailableError
+from layerpool.store.interface import DamagedValueError, StoreUnavailableError
 from layerpool.store.validation import get_prefix_end
 
 CALL_TIMEOUT_S = 5.0
@@ -44,7 +44,7 @@ class EtcdError(StoreUnavailableError):
     """One attempt failed. The message includes etcd's own."""
 
 
-class CorruptValueError(EtcdError):
+class CorruptValueError(EtcdError, DamagedValueError):
     """A member has returned a value that fails its checksum."""
 
 

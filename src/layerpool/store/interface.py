@@ -18,6 +18,10 @@ class StoreUnavailableError(LayerpoolError):
     """The store did not answer in time. A write may or may not have been applied."""
 
 
+class DamagedValueError(StoreUnavailableError):
+    """Each copy of a value fails its checksum. A retry fails too, until the key is written."""
+
+
 class Entry(NamedTuple):
     value: bytes
     revision: int  # of the last write to the key; positive
@@ -42,6 +46,9 @@ class Store(Protocol):
 
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         """Return entries in key order; `limit` 0 returns all."""
+
+    async def list_revisions(self, prefix: str, limit: int = 0) -> dict[str, int]:
+        """Return the revisions of `get_prefix`. This reads no value, so a damaged one is listed."""
 
     def watch_prefix(self, prefix: str) -> Watch:
         """Follow a prefix with little data. Each change costs a `get_prefix`."""

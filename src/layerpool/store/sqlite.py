@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 from layerpool.errors import LayerpoolError
 from layerpool.store.capacity import MEASUREMENT_INTERVAL_S, StoreCapacity
 from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX, DiskReserve
-from layerpool.store.interface import Entry, Page, StoreUnavailableError
+from layerpool.store.interface import DamagedValueError, Entry, Page, StoreUnavailableError
 from layerpool.store.revision_file import REVISION_FILE_SUFFIX, RevisionFile
 from layerpool.store.validation import (
     EMPTY_MAPPING,
@@ -72,6 +72,10 @@ _REMEDIES = {  # by primary result code
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+
+class _ChecksumError(sqlite3.DatabaseError):
+    pass
 
 
 @dataclass
@@ -128,6 +132,16 @@ class SqliteStore:
 
     async def get_prefix(self, prefix: str, limit: int = 0) -> dict[str, Entry]:
         return await self._read_range(prefix.encode(), get_prefix_end(prefix), limit)
+
+    async def list_revisions(self, prefix: str, limit: int = 0) -> dict[str, int]:
+        def read_revisions() -> dict[str, int]:
+            rows = self._connection.execute(
+                "SELECT key, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
+                (prefix.encode(), get_prefix_end(prefix), limit or -1),
+            )
+            return {key.decode(errors="replace"): revision for key, revision in rows}
+
+        return await self._submit_operation(read_revisions, is_write=False)
 
     def watch_prefix(self, prefix: str) -> Watch:
         return self._watches.add_watch(Watch(prefix, self.get_prefix, max_age_s=math.inf))
@@ -336,7 +350,9 @@ class SqliteStore:
                     if time.monotonic() >= self._next_error_log_s:
                         self._next_error_log_s = time.monotonic() + ERROR_LOG_INTERVAL_S
                         logger.error("%s", message)
-                    operation.future.set_exception(StoreUnavailableError(message))
+                    is_damaged = isinstance(operation.error, _ChecksumError)
+                    error_type = DamagedValueError if is_damaged else StoreUnavailableError
+                    operation.future.set_exception(error_type(message))
 
     def _execute_batch(self, batch: list[_Operation], ended_lease_ids: set[int]) -> bool:
         """Return whether the writes succeeded. Reads run afterwards, also on a full disk."""
@@ -483,7 +499,7 @@ def _check_row(key: bytes, value: bytes, revision: int, checksum: int) -> None:
     with contextlib.suppress(TypeError):  # corruption can change the type of a column
         if _compute_checksum(key, value, revision) == checksum:
             return
-    raise sqlite3.DatabaseError(f"an entry does not match its checksum; {RESTORE_REMEDY}")
+    raise _ChecksumError(f"an entry does not match its checksum; {RESTORE_REMEDY}")
 
 
 def _check_structure(connection: sqlite3.Connection) -> None:
