@@ -5,6 +5,7 @@ from layerpool.store.interface import DamagedValueError
 from tests.store.damage import damage_value
 
 
+@pytest.mark.multiprocess
 async def test_damaged_value_hides_no_other_entry(store, caplog):
     log_damage.cache_clear()
     revision = await store.commit({f"item/{index}": b"value" for index in range(4)})
