@@ -74,6 +74,8 @@ HELD_LAYERS = [range(9), [*range(9, 18), *range(9)], range(18, 27), range(9, 18)
 class BusyLayer:
     """Spends LAYER_COST_S of CPU time without the GIL. It is its own backend."""
 
+    row_checksum_function = None
+
     def __init__(self, scale: int) -> None:
         start_s = time.thread_time()
         hashlib.pbkdf2_hmac("sha256", b"", b"", 500_000)
@@ -90,6 +92,7 @@ class BusyLayer:
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        checksums: None = None,
     ) -> ByteArray:
         start_s = time.thread_time()
         cache[layout.token_slots] = 1

@@ -102,22 +102,24 @@ class TimedLayer:
             )
         )
 
-    def time_forward_s(self, layout, cache):
+    def time_forward_s(self, layout, cache, checksums):
         shape = (len(layout.token_rows), self.config.hidden_size)
         # The inputs dominate the residual stream, so that each token selects its own experts.
         activations = 1e6 * self.generator.standard_normal(shape, np.float32)
         start_s = time.thread_time()
-        self.layer.forward(activations.view(np.uint8), layout, cache)
+        self.layer.forward(activations.view(np.uint8), layout, cache, None, checksums)
         return time.thread_time() - start_s
 
 
-def create_batch(config, token_count, position, is_decode):
+def create_batch(kernels, config, token_count, position, is_decode):
     row_count, length = (token_count, 1) if is_decode else (1, token_count)
     block_count = row_count * -(-(position + length) // BLOCK_TOKEN_COUNT)
     tables = np.arange(block_count, dtype=np.int32).reshape(row_count, -1)
     shape = (block_count * BLOCK_TOKEN_COUNT, config.cache_bytes_per_token // 2)
     layout = BatchLayout(np.full(row_count, position), np.full(row_count, length), tables)
-    return layout, np.full(shape, 0.5, np.float16).view(np.uint8)
+    cache = np.full(shape, 0.5, np.float16).view(np.uint8)
+    cache[:, config.key_head_count * (4 * config.head_size + 8) :] = 0  # the padding of I16
+    return layout, cache, kernels.compute_row_checksums(cache)
 
 
 def measure_peak_rate(loop):
@@ -138,7 +140,9 @@ def main():
     layers = {name: TimedLayer(arguments.shape, name, kernels) for name in arguments.weight_types}
     for token_count in arguments.tokens:
         batches = {
-            name: create_batch(layer.config, token_count, arguments.position, arguments.decode)
+            name: create_batch(
+                kernels, layer.config, token_count, arguments.position, arguments.decode
+            )
             for name, layer in layers.items()
         }
         rounds = {name: [] for name in layers}

@@ -4,11 +4,18 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-from layerpool.models.checksums import BlobChecksums, CorruptWeightsError, RowRange
+from layerpool.models.checksums import (
+    BlobChecksums,
+    CorruptCacheError,
+    CorruptWeightsError,
+    RowRange,
+    compute_short_checksums,
+)
 from layerpool.models.directory import open_model
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
 from layerpool.models.registry import create_backend
 from layerpool.models.synthetic import SyntheticConfig, create_model
+from layerpool.models.synthetic.backend import create_derived_layer
 from layerpool.worker.host import DigestVerifier
 from layerpool.worker.weights.download import MemorySink
 
@@ -72,3 +79,33 @@ def test_synthetic_layer_computes_nothing_from_a_changed_row(tmp_path):
     with pytest.raises(CorruptWeightsError):
         layer.forward(activations, layout, cache)
     assert not cache.any()
+
+
+@pytest.mark.parametrize("entry_bytes", [8, 21, 64])
+def test_synthetic_layer_computes_nothing_from_a_changed_entry(entry_bytes):
+    layer = create_derived_layer(SyntheticConfig(1, 1024, entry_bytes, 64), 0)
+    tables = np.array([[1, 0]], np.int32)
+    cache = np.zeros((2 * BLOCK_TOKEN_COUNT, entry_bytes), np.uint8)
+    checksums = np.zeros(len(cache), np.uint32)
+
+    def run_forward(start, token_count):
+        layout = BatchLayout(np.array([start]), np.array([token_count]), tables)
+        activations = layer.embed(np.arange(token_count))
+        return layer.forward(activations, layout, cache, None, checksums).tobytes()
+
+    run_forward(0, 40)
+    expected, detection_count = run_forward(40, 1), 0
+    for slot, offset in np.ndindex(cache.shape):
+        cache[slot, offset] ^= 1 << offset % 8
+        try:
+            assert run_forward(40, 1) == expected  # the token does not read this byte
+        except CorruptCacheError:
+            detection_count += 1
+        cache[slot, offset] ^= 1 << offset % 8
+    assert detection_count >= entry_bytes + 19 * 8  # the previous entry, and the sweep
+
+
+def test_opposite_flips_do_not_cancel_in_a_short_checksum():
+    for bit_index in range(32):
+        rows = np.eye(512, dtype=np.uint32) << bit_index  # each pair differs by two such flips
+        assert len(np.unique(compute_short_checksums(rows.view(np.uint8)))) == len(rows)

@@ -50,7 +50,7 @@ def test_streams_stay_exact_and_a_second_fault_excludes_the_worker(start_pool):
     with BackgroundLoad(pool.urls, pool.api_key, pool.model.path, prompt_length=400) as load:
         inject_fault(pool, "desk-0", 2, 5000, expected_count=1)
         load.wait_for_new_request()
-    assert "Weights changed in the memory of desk-0" in run_admin_command(pool, "status")
+    assert "Weights or cache changed in the memory of desk-0" in run_admin_command(pool, "status")
     inject_fault(pool, "desk-0", 5, 5000, expected_count=2)  # no kernel reads it in the idle pool
     pool.wait_until(lambda: not pool.get_status().is_admitting, "the exclusion")
     assert "desk-0 has faulty memory" in pool.get_status().outage.message

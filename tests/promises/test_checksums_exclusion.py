@@ -2,6 +2,7 @@
 
 import pytest
 
+from layerpool.worker import faults
 from layerpool.worker.weights import scrubber
 from tests.simulation import test_planned_moves
 from tests.simulation.test_cut_links import complete_request
@@ -22,7 +23,7 @@ def exclude_only_worker(start_pool):
 
 
 def test_exclusion_ends_once_the_first_fault_has_expired(start_pool, monkeypatch):
-    monkeypatch.setattr(scrubber, "FAULT_RETENTION_S", 200)
+    monkeypatch.setattr(faults, "FAULT_RETENTION_S", 200)
     pool, worker = exclude_only_worker(start_pool)
     pool.wait_until(lambda: pool.get_node(worker.name).memory_fault_count == 1, 200)
     pool.run_for(15)

@@ -2,7 +2,10 @@
 
 import dataclasses
 
-from layerpool.models.checksums import RowRange
+import numpy as np
+
+from layerpool.models.checksums import CorruptCacheError, RowRange, compute_short_checksums
+from layerpool.models.interface import BatchLayout
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
 from layerpool.simulation import machines
 from layerpool.simulation.disk import Disk
@@ -10,6 +13,19 @@ from tests.simulation.model import KNOWN_ANSWER, LAYER_BYTES, Layer
 
 LINK_BYTES_PER_S = 2e6
 DISK_BYTES_PER_S = 1e6
+
+
+def compute_row_checksums(rows):
+    """A test sets this as `ExactHost.row_checksum_function`."""
+    return compute_short_checksums(rows).astype(np.uint32)
+
+
+def check_entries(layout, cache, checksums):
+    checksums[layout.token_slots] = compute_row_checksums(cache[layout.token_slots])
+    ends = layout.start_positions + layout.token_counts
+    slots = BatchLayout(0 * ends, ends, layout.block_tables).token_slots
+    if (compute_row_checksums(cache[slots]) != checksums[slots]).any():
+        raise CorruptCacheError
 
 
 class TimedLayer(Layer):
@@ -20,7 +36,7 @@ class TimedLayer(Layer):
         self._rows = rows
         self._machine, self._index, self._true_checksum = machine, index, self.checksum
 
-    def forward(self, activations, layout, cache, yield_thread=None):
+    def forward(self, activations, layout, cache, yield_thread=None, checksums=None):
         machine, pool = self._machine, self._machine.pool
         job = next((job for job in machine.node.jobs if job.layout is layout), None)
         plan = job and machine.node.plans[-1]
@@ -37,6 +53,8 @@ class TimedLayer(Layer):
         self.checksum = self._true_checksum + pool.checker.is_stale(plan, job.microbatch)
         pool.checker.record_layer(machine, plan, job, self._index)
         outputs = super().forward(activations, layout, cache)
+        if checksums is not None:
+            check_entries(layout, cache, checksums)
         if yield_thread:  # preempting jobs now see the entries that a replay has not restored
             self._count_preemption(yield_thread)
         return outputs

@@ -106,7 +106,8 @@ class StandbyWorker:
 
     def push_entries(self, sequence_id, token_count, layer=0):
         stamp = Stamp(self.endpoint.pool_id, 0, 1, "owner", 2)
-        update = CacheUpdate(stamp, [CacheSegment([layer], [sequence_id], [0], [token_count])])
+        segment = CacheSegment([layer], [sequence_id], [0], [token_count], bytes(4 * token_count))
+        update = CacheUpdate(stamp, [segment])
         self.node.handle_cache_update(update, bytes(token_count * ENTRY_BYTES))
 
 

@@ -21,7 +21,7 @@ class VirtualLayer:
     def __init__(self, thread, duration_s):
         self._thread, self._duration_s = thread, duration_s
 
-    def forward(self, activations, layout, cache, yield_thread):
+    def forward(self, activations, layout, cache, yield_thread, checksums=None):
         remaining_s = self._duration_s
         while yield_thread and remaining_s > YIELD_INTERVAL_S:
             self._thread.spend_cpu(YIELD_INTERVAL_S)
@@ -67,8 +67,8 @@ class ComputeThread:
 
     def start_job(self, layer_durations_s, min_thread_share=1.0):
         cache, microbatch = (
-            SimpleNamespace(entries=None, is_corrupt=False),
-            SimpleNamespace(next_layer=1),
+            SimpleNamespace(entries=None, checksums=None, is_corrupt=False),
+            SimpleNamespace(next_layer=1, checksums=b""),
         )
         layers = [(VirtualLayer(self, duration_s), cache) for duration_s in layer_durations_s]
         job = Job(microbatch, layers, None, None, None, [None] * len(layers), is_last_stage=False)

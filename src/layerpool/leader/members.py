@@ -186,7 +186,7 @@ class MemberTable:
             member.has_frozen, member.last_freeze_s = not member.has_timed_out, now_s
         self._record_traffic(now_s, member, report)
         member.report, member.last_report_s = report, now_s
-        if report.memory_fault_count > 1:  # the next fault may hit the cache, which has no checksum
+        if report.has_faulty_memory:  # the next fault may hit memory that has no checksum
             explanation = f"{member.name} has faulty memory; test it, and then restart the worker"
             self.exclude_node(now_s, member.name, Exclusion.FAULTY_MEMORY, explanation, min_count=2)
         if report.sleep_s > max(member.sleep_s, MAX_PAUSE_S) and self.is_healthy(member):

@@ -1,13 +1,15 @@
-"""Checksums that detect a change of weights in memory, after their digest was verified.
+"""Checksums that detect a change in memory, above all of weights after their digest was verified.
 
 A blob consists of rows, each of which a kernel reads as a whole. The checksum of a row is the sum
 of its words modulo 2**64, as in llama/native/checksum.h. See journal/faulty-memory.md.
+Each backend has its own `RowChecksumFunction` for cache entries and activations.
 """
 
 from __future__ import annotations
 
+import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +18,11 @@ from numpy.typing import NDArray
 from layerpool.errors import LayerpoolError
 
 Checksums = NDArray[np.uint64] | NDArray[np.uint16]
+RowChecksums = NDArray[np.uint32]
+RowChecksumFunction = Callable[[NDArray[np.uint8]], RowChecksums]
+"""Returns a checksum of each of `[row, byte]`, which is contiguous. Any thread may call it."""
+
+ROW_CHECKSUM_BYTES = 4
 
 SHORT_CHECKSUM_MODULUS = 65_521
 """The largest 16-bit prime. No flipped bit changes a sum by a multiple of it."""
@@ -25,11 +32,32 @@ class CorruptWeightsError(LayerpoolError):
     """Weights differ from their checksum. Nothing that was computed from them may be used."""
 
 
+class CorruptCacheError(LayerpoolError):
+    """A cache entry differs from its checksum. Nothing that was computed from it may be used."""
+
+
+def compute_short_checksums(rows: NDArray[np.uint8]) -> NDArray[np.uint16]:
+    """Sum the words of each of `[row, byte]` times their numbers, modulo `SHORT_CHECKSUM_MODULUS`.
+
+    The numbers differ, so opposite flips of the same bit in two words do not cancel.
+    """
+    words = rows.view(f"<u{math.gcd(rows.shape[1], 4)}")
+    sums: NDArray[np.uint64] = np.einsum("ij,j->i", words, _number_words(words.shape[1]))
+    return (sums % np.uint64(SHORT_CHECKSUM_MODULUS)).astype(np.uint16)
+
+
+@functools.cache
+def _number_words(word_count: int) -> NDArray[np.uint64]:
+    return np.arange(word_count, dtype=np.uint64) % (SHORT_CHECKSUM_MODULUS - 1) + 1
+
+
 def compute_checksums(rows: NDArray[np.uint8], is_short: bool = False) -> Checksums:
     """Sum each of `[row, byte]`, in the widest words that divide a row."""
+    if is_short:
+        return compute_short_checksums(rows)
     words = rows.view(f"<u{math.gcd(rows.shape[1], 8)}")
     sums: NDArray[np.uint64] = np.add.reduce(words, axis=1, dtype=np.uint64)
-    return (sums % np.uint64(SHORT_CHECKSUM_MODULUS)).astype(np.uint16) if is_short else sums
+    return sums
 
 
 class CheckedRows(NamedTuple):

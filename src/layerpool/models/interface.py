@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from layerpool.models.checksums import BlobChecksums, RowRange
+from layerpool.models.checksums import BlobChecksums, RowChecksumFunction, RowChecksums, RowRange
 from layerpool.models.reasoning import Reasoning
 
 if TYPE_CHECKING:
@@ -188,12 +188,16 @@ class Layer(Protocol):
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        checksums: RowChecksums | None = None,
     ) -> ByteArray:
         """Write `cache[layout.token_slots]` and return new `[token, activation_bytes]`.
 
         `cache` is `[slot, cache_bytes_per_token]`. `activations` may be read-only.
         `yield_thread` is called about every `YIELD_INTERVAL_S`. It may compute other sequences with
         any layer of the backend, this one included.
+
+        `checksums` has the `Backend.row_checksum_function` of each slot. This writes those of the
+        new entries, and raises `CorruptCacheError` if an entry that it has read fails its own.
         """
 
     def sample(
@@ -224,6 +228,10 @@ class ProbeLayers:
 
 
 class Backend(Protocol):
+    @property
+    def row_checksum_function(self) -> RowChecksumFunction | None:
+        """For cache entries and activations. None only in a simulation, where they are no data."""
+
     def list_row_ranges(self, layer_index: int) -> list[RowRange]:
         """Return the parts of a layer's blob that the kernels read, in ascending order."""
 

@@ -21,6 +21,8 @@ from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, Address, PauseReason
 
 PROTOCOL_VERSION = 6
 
+MAX_WEIGHT_FAULT_COUNT = 1  # within 24 hours; more exclude a worker
+MAX_CACHE_FAULT_COUNT = 3  # higher, since a copy may have been damaged on the worker that sent it
 MAX_SEQUENCE_COUNT = 8192
 """Sequences that one pipeline's workers can hold cache for."""
 
@@ -403,7 +405,9 @@ class WorkerReport(Message, frozen=True):
     sent_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     received_microbatch_counts: dict[str, int] = msgspec.field(default_factory=dict)
     memory_fault_count: int = 0  # recent times that loaded weights have changed
-    needs_fence: bool = False  # since its last fence, a memory fault has cost it an owned layer
+    cache_fault_count: int = 0  # the same for its cache
+    needs_fence: bool = False  # since its last fence, a memory fault has cost it a layer or a job
+    checksum_memory_bytes: int = 0  # that the cache's checksums may need beyond the allowance
     sleep_s: float = 0.0  # the rest of the compute thread's sleep for `cpu_fraction`
     switch: str = ""  # as in its `Registration`
     reads_tcp_state: bool = False  # so `sent_microbatch_counts` omits a connection that is cut
@@ -420,9 +424,15 @@ class WorkerReport(Message, frozen=True):
         return self.compute_duration_s > MAX_COMPUTE_DURATION_S
 
     @property
+    def has_faulty_memory(self) -> bool:
+        has_weight_faults = self.memory_fault_count > MAX_WEIGHT_FAULT_COUNT
+        return has_weight_faults or self.cache_fault_count > MAX_CACHE_FAULT_COUNT
+
+    @property
     def usable_memory_bytes(self) -> int:
         """For weights and cache."""
-        return max(self.memory_limit_bytes - RUNTIME_ALLOWANCE_BYTES, 0)
+        runtime_bytes = RUNTIME_ALLOWANCE_BYTES + self.checksum_memory_bytes
+        return max(self.memory_limit_bytes - runtime_bytes, 0)
 
 
 class OriginReport(Message, frozen=True):
@@ -514,6 +524,7 @@ class Microbatch(Message, frozen=True):
     sent_s: float = 0.0  # by the clock of the worker that sent it
     is_short: bool = False  # on the prompt route: it has only short prompts
     residence_s: float | None = None  # its time on workers so far; None after an older worker
+    checksums: bytes = b""  # of each token's activations
 
     @property
     def lane(self) -> Lane:
@@ -561,6 +572,7 @@ class CacheSegment(Record, frozen=True):
     sequence_ids: list[int]
     start_positions: list[int]
     token_counts: list[int]
+    checksums: bytes = b""  # with a payload: `[layer, token]`, from the worker that computed them
 
     @property
     def is_well_formed(self) -> bool:

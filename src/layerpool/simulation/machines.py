@@ -13,6 +13,7 @@ from layerpool.coordinator.service import Coordinator
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
+from layerpool.models.checksums import RowChecksumFunction
 from layerpool.models.interface import Model
 from layerpool.protocol.messages import RevokedCertificates
 from layerpool.security.interface import PeerIdentity
@@ -188,6 +189,8 @@ def create_worker_settings(name: str, coordinators: Sequence[CoordinatorMachine]
 
 class SimulatedHost(Host):
     """Subclasses supply the model."""
+
+    row_checksum_function: RowChecksumFunction | None = None  # of those that are its backend
 
     def __init__(self, machine: WorkerMachine) -> None:
         self.machine = machine

@@ -12,7 +12,7 @@ from typing import Any, cast
 
 import numpy as np
 
-from layerpool.models.checksums import BlobChecksums, RowRange
+from layerpool.models.checksums import BlobChecksums, RowChecksums, RowRange
 from layerpool.models.interface import (
     YIELD_INTERVAL_S,
     BatchLayout,
@@ -247,6 +247,7 @@ class SizeOnlyLayer:
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        checksums: RowChecksums | None = None,
     ) -> ByteArray:
         context_s = self._context_s * layout.attended_token_count
         cost_s = self._batch_s + self._token_s * len(activations) + context_s

@@ -6,6 +6,7 @@ from collections import deque
 
 from msgspec.structs import replace
 
+from layerpool.models.checksums import ROW_CHECKSUM_BYTES
 from layerpool.models.interface import ByteArray
 from layerpool.protocol.messages import Microbatch
 from layerpool.worker.jobs import Job
@@ -59,14 +60,20 @@ def defer_prompt_rows(
         return [(replace(microbatch, is_deferred=True), activations)]
     rows, token_ids = microbatch.rows, microbatch.token_ids
     token_count = sum(row.token_count for row in rows[:index])
+    checksum_bytes = token_count * ROW_CHECKSUM_BYTES
     decodes = replace(
-        microbatch, rows=rows[:index], token_ids=token_ids[:token_count], is_split=True
+        microbatch,
+        rows=rows[:index],
+        token_ids=token_ids[:token_count],
+        checksums=microbatch.checksums[:checksum_bytes],
+        is_split=True,
     )
     prompts = replace(
         microbatch,
         microbatch_id=microbatch.microbatch_id + 1,
         rows=rows[index:],
         token_ids=token_ids[token_count:],
+        checksums=microbatch.checksums[checksum_bytes:],
         decode_row_count=0,
         is_split=True,
         is_deferred=True,

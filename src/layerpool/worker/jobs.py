@@ -5,11 +5,12 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from itertools import groupby
 
 import numpy as np
 
-from layerpool.models.checksums import CorruptWeightsError
+from layerpool.models.checksums import CorruptCacheError, CorruptWeightsError, RowChecksumFunction
 from layerpool.models.interface import (
     BatchLayout,
     ByteArray,
@@ -24,6 +25,14 @@ from layerpool.protocol.messages import CacheSegment, Microbatch
 from layerpool.worker.cache.drafts import DraftTable
 from layerpool.worker.cache.paged import LayerCache
 from layerpool.worker.cache.updates import select_rows
+
+
+class Fault(Enum):
+    """What has failed its checksum."""
+
+    WEIGHTS = auto()
+    CACHE = auto()
+    ACTIVATIONS = auto()
 
 
 @dataclass(eq=False)
@@ -46,6 +55,9 @@ class Job:
     is_cancelled: bool = False
     is_outdated: bool = False  # a newer plan has arrived, which may wait for the job's end
     corrupt_layer: int | None = None  # the job ended there, and has no result
+    fault: Fault | None = None  # at `corrupt_layer`; None if an earlier job had failed there
+    compute_checksums: RowChecksumFunction | None = None
+    output_checksums: bytes = b""  # of `activations`, unless this is the last stage
     min_thread_share: float = 1.0  # below 1, later jobs with a share of 1 preempt this one
     token_ids: list[int] = field(default_factory=list)
     logprobs: dict[int, TokenLogprobs] = field(default_factory=dict)  # by index in `token_ids`
@@ -122,9 +134,20 @@ def run_job(job: Job, get_time_s: Callable[[], float], yield_thread: YieldCallba
     try:
         _run_layers(job, get_time_s, yield_thread)
     except CorruptWeightsError:
-        offset = len(job.layer_durations_s)
-        job.corrupt_layer = job.microbatch.next_layer + offset
-        job.layers[offset][1].is_corrupt = True
+        _fail_job(job, Fault.WEIGHTS)
+    except CorruptCacheError:
+        _fail_job(job, Fault.CACHE)
+
+
+def _fail_job(job: Job, fault: Fault | None) -> None:
+    """End `job` at its present layer. Later jobs may need its entries, so they end there too."""
+    offset = len(job.layer_durations_s)
+    job.corrupt_layer, job.fault = job.microbatch.next_layer + offset, fault
+    job.layers[offset][1].is_corrupt = True
+
+
+def _encode_checksums(job: Job) -> bytes:
+    return job.compute_checksums(job.activations).tobytes() if job.compute_checksums else b""
 
 
 def _run_layers(
@@ -134,23 +157,32 @@ def _run_layers(
     start_s = get_time_s()
     if job.microbatch.next_layer == 0:
         job.activations = job.layers[0][0].embed(np.array(job.microbatch.token_ids, np.int64))
+    elif _encode_checksums(job) != job.microbatch.checksums:
+        _fail_job(job, Fault.ACTIVATIONS)
+        return
     for offset, (layer, cache) in enumerate(job.layers):
         if yield_thread:  # a layer shorter than `YIELD_INTERVAL_S` need not call it
             yield_thread()
         if job.is_cancelled:
             return
-        if cache.is_corrupt:  # this job may need entries that the failed one did not write
-            raise CorruptWeightsError("an earlier job found the weights changed")
+        if cache.is_corrupt:
+            _fail_job(job, None)
+            return
+        arguments = (layout, cache.entries, yield_thread, cache.checksums)
         if (lengths := job.present_lengths[offset]) is None:
-            job.activations = layer.forward(job.activations, layout, cache.entries, yield_thread)
+            job.activations = layer.forward(job.activations, *arguments)
         else:
             # A replay is not committed yet, so it must not replace entries that are.
             slots = layout.token_slots[layout.token_positions < lengths[layout.token_rows]]
-            present_entries = cache.entries[slots]
-            job.activations = layer.forward(job.activations, layout, cache.entries, yield_thread)
-            cache.entries[slots] = present_entries
-        if job.is_last_stage and offset == len(job.layers) - 1:
+            tables = [table for table in (cache.entries, cache.checksums) if table is not None]
+            present_rows = [table[slots] for table in tables]
+            job.activations = layer.forward(job.activations, *arguments)
+            for table, rows in zip(tables, present_rows, strict=True):
+                table[slots] = rows
+        if offset == len(job.layers) - 1 and job.is_last_stage:
             job.token_ids, job.logprobs = _sample_tokens(job, layer)
+        elif offset == len(job.layers) - 1:
+            job.output_checksums = _encode_checksums(job)
         end_s = get_time_s()
         job.layer_durations_s.append(end_s - start_s)
         start_s = end_s

@@ -5,6 +5,7 @@ from __future__ import annotations
 import gc
 import logging
 
+from layerpool.models.checksums import ROW_CHECKSUM_BYTES
 from layerpool.protocol.epochs import get_owned_layers
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
@@ -21,6 +22,7 @@ MAX_PREPARED_BLOCK_COUNT = 128
 TRIM_STEP_BYTES = 32 * 2**20  # splitting their huge pages blocks the event loop for up to 28 ms
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
 MAX_EXCESS_BYTES = 0.1 * RUNTIME_ALLOWANCE_BYTES  # that the cache may take of the allowance
+MAX_CHECKSUM_BYTES = RUNTIME_ALLOWANCE_BYTES // 20  # that the cache's checksums may take of it
 MIN_HEADROOM_BYTES = 0.2 * RUNTIME_ALLOWANCE_BYTES  # between the resident size and the limit
 
 logger = logging.getLogger(__name__)
@@ -39,6 +41,16 @@ class MemoryGuard:
         self._within_limit_s = 0.0
         self._unblocked_s = 0.0  # when no stopped pipeline last waited for this node's memory
         self._trimmed_s = 0.0
+
+    @property
+    def checksum_bytes(self) -> int:
+        """The memory outside the allowance for the checksums of a cache that fills the limit."""
+        cache = self._node.cache
+        size_bytes = ROW_CHECKSUM_BYTES if cache.compute_checksums else 0
+        entry_count = (self.limit_bytes - RUNTIME_ALLOWANCE_BYTES) // (
+            cache.entry_bytes + size_bytes
+        )
+        return max(entry_count * size_bytes - MAX_CHECKSUM_BYTES, 0)
 
     def limit_runtime_memory(self, now_s: float, resident_bytes: int) -> None:
         """Trim the heap. Collect garbage, which stalls the stage, only near the allowance."""
@@ -224,7 +236,8 @@ class MemoryGuard:
         return -self._get_free_bytes() - max(self._met_limit_bytes - self.limit_bytes, 0)
 
     def _get_free_bytes(self) -> int:
-        return self.limit_bytes - RUNTIME_ALLOWANCE_BYTES - self._get_used_bytes()
+        runtime_bytes = RUNTIME_ALLOWANCE_BYTES + self.checksum_bytes
+        return self.limit_bytes - runtime_bytes - self._get_used_bytes()
 
     def _get_used_bytes(self) -> int:
         layers = self._node.layers.keys() | self._loader.downloads.keys()

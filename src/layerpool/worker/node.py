@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import sys
 from collections import deque
 from itertools import groupby
 from typing import Protocol
@@ -15,6 +16,7 @@ from layerpool.protocol.epochs import LEADER_LAYER, Stamp, Verdict
 from layerpool.protocol.measurements import StageSample
 from layerpool.protocol.messages import (
     Assignment,
+    CacheSegment,
     CacheUpdate,
     Fence,
     FenceReport,
@@ -34,8 +36,9 @@ from layerpool.protocol.routes import Lane, Route, get_route_stages, is_microbat
 from layerpool.transport.frames import Buffer
 from layerpool.worker.cache.cache_set import CacheSet
 from layerpool.worker.cache.paged import CacheInUseError, PagedCache
+from layerpool.worker.cache.updates import find_corrupt_layers, read_segments
 from layerpool.worker.deferral import SlowdownDetector, defer_prompt_rows
-from layerpool.worker.jobs import Job
+from layerpool.worker.jobs import Fault, Job
 from layerpool.worker.route_sharing import RouteSharing
 from layerpool.worker.sequence_log import SequenceLogReplica
 
@@ -73,8 +76,8 @@ class NodePort(Protocol):
     def handle_assignment(self, is_new_revocation: bool) -> None:
         """Adjust transfers. After a revocation, all cache connections must be opened anew."""
 
-    def handle_memory_fault(self, layer_index: int) -> None:
-        """Record and report the fault of a discarded layer, and load the layer again."""
+    def handle_memory_fault(self, layer_index: int, fault: Fault) -> None:
+        """Record and report `fault`, and load the layer again if it has been discarded."""
 
 
 class WorkerNode:
@@ -100,7 +103,7 @@ class WorkerNode:
         self.samples: deque[StageSample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self.jobs: list[Job] = []  # handed to the compute thread
         cache.is_in_use = self.caches.prompts.is_in_use = lambda: bool(self.jobs)
-        cache.is_written = lambda sequence_id: sequence_id in self._get_written_ids()
+        cache.get_accessed_length = self._get_accessed_length
         self.rejected_frame_count = 0
         self.needs_fence = False  # as in `WorkerReport`
         self._pool_id = pool_id
@@ -202,7 +205,7 @@ class WorkerNode:
             job.is_outdated |= previous is None or previous.epoch != plan.epoch
         if is_revocation and self.jobs:
             # A job still writes to the cache, so truncation must wait for its end.
-            for job in self.jobs:
+            for job in reversed(self.jobs):  # a job may need the entries of those before it
                 job.is_cancelled = True
             self._deferred_messages.append(assignment)
             return
@@ -291,13 +294,23 @@ class WorkerNode:
     def _get_written_ids(self) -> set[int]:
         return {row.sequence_id for job in self.jobs for row in job.microbatch.rows}
 
+    def _list_read_prefixes(self) -> list[tuple[int, int]]:
+        return [part for job in self.jobs for row in job.microbatch.rows for part in row.prefix]
+
+    def _get_accessed_length(self, sequence_id: int) -> int:
+        if sequence_id in self._get_written_ids():
+            return sys.maxsize
+        prefixes = self._list_read_prefixes()
+        return max((length for key, length in prefixes if key == sequence_id), default=0)
+
     def _release_sequences(self, message: LiveSequences) -> None:
         self._live_sequences, self._live_sequence_ids = message, set(message.sequence_ids)
         self._next_sequence_id = message.next_sequence_id
         finished_ids = {key for key in self.cache.indexes if not self.is_sequence_live(key)}
-        # A job of a discarded microbatch still writes to its blocks, so they are freed later.
+        # A job of a discarded microbatch still writes and checks blocks, so they are freed later.
         busy_ids = self._get_written_ids()
-        self.cache.release_sequences(sorted(finished_ids - busy_ids))
+        read_ids = (key for key, _ in self._list_read_prefixes())
+        self.cache.release_sequences(sorted(finished_ids.difference(busy_ids, read_ids)))
         max_lengths = message.max_lengths
         self.cache.set_max_lengths(
             {key: length for key, length in max_lengths.items() if key not in busy_ids}
@@ -377,14 +390,14 @@ class WorkerNode:
         if not (keeps_cache and layer_index in self.cache.layers):
             self.caches.remove_layer(layer_index)
 
-    def discard_corrupt_layer(self, layer_index: int) -> None:
-        """Evict a layer whose weights have changed, and report the fault.
+    def discard_corrupt_layer(self, layer_index: int, fault: Fault = Fault.WEIGHTS) -> None:
+        """Evict a layer whose weights or cache have changed, and report the fault.
 
-        Its cache goes too: no kernel wrote a wrong entry, but the fault may extend to it.
+        Both go, since the fault may extend to the other.
         """
         self.evict_layer(layer_index)
         self.needs_fence |= layer_index in self.owned_layers
-        self._port.handle_memory_fault(layer_index)
+        self._port.handle_memory_fault(layer_index, fault)
 
     def _align_layers(self) -> None:
         """Drop the weights that are not needed, and assign the layers to the caches.
@@ -412,9 +425,11 @@ class WorkerNode:
         self.jobs.remove(job)
         if (layer := job.corrupt_layer) is not None:
             self.needs_fence = True
-            # An earlier job or the scrubber may have discarded the layer already.
-            if (cache := self.caches.find_cache(layer)) and cache.layers[layer].is_corrupt:
-                self.discard_corrupt_layer(layer)
+            cache = self.caches.find_cache(layer)  # a scrubber may have discarded it already
+            if job.fault is Fault.ACTIVATIONS:
+                self._port.handle_memory_fault(layer, job.fault)
+            elif job.fault and cache and cache.layers[layer].is_corrupt:
+                self.discard_corrupt_layer(layer, job.fault)
         if job.is_cancelled:
             self._handle_deferred_messages()
         elif is_microbatch_void(self.plans[-1], job.microbatch.microbatch_id, job.microbatch.route):
@@ -434,7 +449,9 @@ class WorkerNode:
                 )
             )
             self._port.publish_entries(job)
-            self.cache.enforce_max_lengths(row.sequence_id for row in job.microbatch.rows)
+            self.cache.enforce_max_lengths(
+                key for row in job.microbatch.rows for key, _ in row.extent_lengths
+            )
             queued = [microbatch for microbatch, _ in self._queue.values()]
             self._slowdown.record_job(job)
             self._sharing.record_job(job, queued, self._slowdown.estimate_backlog_s(queued))
@@ -586,6 +603,7 @@ class WorkerNode:
             draft_counts=draft_counts,
             accepted_counts=accepted_counts,
             min_thread_share=self._sharing.get_min_thread_share(microbatch),
+            compute_checksums=cache.compute_checksums,
         )
 
     def _forward_output(self, job: Job) -> None:
@@ -610,10 +628,12 @@ class WorkerNode:
             )
             self._port.send_to_leader(result)
             return
-        activations = job.activations
+        activations, checksums = job.activations, np.frombuffer(job.output_checksums, np.uint32)
         if len(rows) < len(job.microbatch.rows):
             continues = [row.exit_layer > end_layer for row in job.microbatch.rows]
-            activations = activations[np.repeat(continues, job.layout.token_counts)]
+            is_forwarded = np.repeat(continues, job.layout.token_counts)
+            activations = activations[is_forwarded]
+            checksums = checksums[is_forwarded[: len(checksums)]]
         microbatch = msgspec.structs.replace(
             job.microbatch,
             stamp=self.stamp,
@@ -621,6 +641,7 @@ class WorkerNode:
             rows=rows,
             token_ids=[],
             is_relayed=False,
+            checksums=checksums.tobytes(),
         )
         if stage and stage.node == self.name:  # the job was a slice, or the stage grew meanwhile
             self._queue[microbatch_id] = (microbatch, activations)
@@ -648,6 +669,20 @@ class WorkerNode:
         if (layer_cache := self.cache.layers.get(layer)) is None:
             return False
         return layer in self.decode_layers or self.cache.is_populated(layer_cache)
+
+    def read_checked_entries(
+        self, segments: list[CacheSegment]
+    ) -> tuple[list[CacheSegment], list[ByteArray]]:
+        """Copy entries as `read_segments` does. A layer with a changed one is discarded first."""
+        parts = [read_segments(cache, segments) for cache in self.caches if cache.layers]
+        present_segments = [segment for part, _ in parts for segment in part]
+        arrays = [array for _, part in parts for array in part]
+        function = self.cache.compute_checksums
+        if not function or not (layers := find_corrupt_layers(function, present_segments, arrays)):
+            return present_segments, arrays
+        for layer in sorted(layers):
+            self.discard_corrupt_layer(layer, Fault.CACHE)
+        return self.read_checked_entries(segments)
 
     def handle_cache_update(self, update: CacheUpdate, payload: Buffer) -> Verdict:
         """Validate the stamp of `update`, and store its entries if it is accepted.

@@ -124,7 +124,7 @@ def _load_kernel32() -> ctypes.CDLL:
     return kernel32
 
 
-def map_array(size_bytes: int) -> ByteArray:
+def map_array(size_bytes: int, has_huge_pages: bool = True) -> ByteArray:
     """Return zeroed pages that become resident when written, and are returned when dropped.
 
     Kernels read huge pages faster; see journal/single-stream.md.
@@ -135,7 +135,7 @@ def map_array(size_bytes: int) -> ByteArray:
         return np.frombuffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), np.uint8)
     memory = _LinuxMapping(-1, size_bytes, flags=mmap.MAP_PRIVATE)
     memory.update_release_queue()
-    memory.set_huge_pages(True)
+    memory.set_huge_pages(has_huge_pages)
     return np.frombuffer(memory, np.uint8)
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 import math
 import sys
 from collections.abc import Awaitable, Callable
@@ -26,9 +27,11 @@ from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.transport.tasks import TaskSet, align_delay_s
 from layerpool.worker.cache.page_population import PagePopulator
 from layerpool.worker.cache.paged import PagedCache
+from layerpool.worker.cache_scrubber import verify_standby_caches_forever
 from layerpool.worker.executor import Executor
+from layerpool.worker.faults import FaultRecord
 from layerpool.worker.host import Host
-from layerpool.worker.jobs import Job
+from layerpool.worker.jobs import Fault, Job
 from layerpool.worker.links import ActivationLink, ActivationReceiver
 from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
 from layerpool.worker.node import WorkerNode
@@ -47,6 +50,8 @@ TRIM_INTERVAL_S = 0.005
 BUSY_DURATION_S = 60.0
 FAR_PEER_COUNT = 1  # for link probes, in case those on the same switch have slow ports
 YIELDING_PROBE_INTERVAL_S = 30.0
+
+logger = logging.getLogger(__name__)
 
 
 def _sum_routes(counts: dict[tuple[str, Route], int]) -> dict[str, int]:
@@ -75,6 +80,7 @@ class WorkerRuntime:
             manifest.max_context_tokens,
             host.get_total_memory_bytes(),
             host.create_cache_memory,
+            backend.row_checksum_function,
         )
         self.node = WorkerNode(
             endpoint.pool_id, endpoint.name, endpoint.incarnation, manifest, cache, self
@@ -102,6 +108,7 @@ class WorkerRuntime:
         )
         layer_sizes = [file.size_bytes for file in manifest.layers]
         self._memory: MemoryGuard = MemoryGuard(self.node, self.loader, layer_sizes, host)
+        self._faults = FaultRecord(host, settings.data_directory)
         self._host = host
         self._endpoint = endpoint
         self._backend = backend
@@ -128,6 +135,8 @@ class WorkerRuntime:
         self.executor.start_probe()
         tasks.start_task(self.loader.load_layers_forever())
         tasks.start_task(self._maintain_memory())
+        if cache.compute_checksums:
+            tasks.start_task(verify_standby_caches_forever(self.node))
         tasks.start_task(self._link_monitor.check_forever(self._get_peers))
         for measure in (self._link_monitor.probe_forever, self._link_monitor.test_port_forever):
             tasks.start_task(measure(self._get_peers, self._prefers_rare_probes))
@@ -220,7 +229,9 @@ class WorkerRuntime:
                     for receiver in self._receivers
                 }
             ),
-            memory_fault_count=self.loader.scrubber.count_faults(),
+            memory_fault_count=self._faults.count_weight_faults(),
+            cache_fault_count=self._faults.count_cache_faults(),
+            checksum_memory_bytes=self._memory.checksum_bytes,
             needs_fence=node.needs_fence,
             is_link_full=self._link_monitor.is_full,
             received_bytes_per_s=self._endpoint.link.uplink.received_bytes_per_s,
@@ -336,8 +347,13 @@ class WorkerRuntime:
                 self._get_link(name, route)
         self._send_to_leader(self.create_report(is_for_leader=True))
 
-    def handle_memory_fault(self, layer_index: int) -> None:
-        self.loader.scrubber.record_fault(layer_index)
+    def handle_memory_fault(self, layer_index: int, fault: Fault) -> None:
+        """Changed activations count against no worker, since their sender may have the fault."""
+        logger.error("the %s of layer %d changed in memory", fault.name.lower(), layer_index)
+        if fault is Fault.CACHE:
+            self._faults.record_cache_fault()
+        elif fault is Fault.WEIGHTS and self.loader.scrubber.handle_fault(layer_index):
+            self._faults.record_weight_fault()
         self.loader.update_layers()
         self._report_changed_layers()
 

@@ -18,7 +18,7 @@ int gate_rows(void *, const float *, float *, int64_t, int64_t);
 int fit_steps(void *, const float *, const float *, float *, int64_t, int64_t);
 int attend_tokens(void *, float *, uint16_t *, const float *, const int64_t *, const int64_t *,
                   const int32_t *, float *, int64_t, int64_t, int64_t, int64_t, int64_t, int64_t,
-                  int64_t);
+                  int64_t, uint32_t *);
 
 enum { ROW_COUNT = 45, COLUMN_COUNT = 70, DEPTH = 800, FORMAT_COUNT = 8, SIZE = 1 << 18 };
 
@@ -87,6 +87,7 @@ int main(int argument_count, char **arguments) {
     int64_t rows[ROW_COUNT] = {0}, positions[ROW_COUNT];
     int32_t block_table[] = {1, 2, 0};
     float frequencies[64];
+    uint32_t checksums[96] = {0};
     for (int index = 0; index < 64; index++) frequencies[index] = 1.0f / (1 + index * index);
     for (int variant = 0; variant < 6; variant++) {
         int head_size = 32 << variant % 3, cache_type = variant / 3;
@@ -97,11 +98,12 @@ int main(int argument_count, char **arguments) {
             status |= attend_tokens(context, projections + start * 8 * head_size, cache, frequencies,
                                     rows, positions, block_table, outputs + start * 4 * head_size,
                                     start < 2 * ROW_COUNT ? ROW_COUNT : 1, 3, 3, 4, 2, head_size,
-                                    cache_type);
+                                    cache_type, checksums);
         }
         print_hash("attend", variant, status, outputs,
                    (2 * ROW_COUNT + 1) * 4 * head_size * sizeof(float));
         print_hash("cache", variant, status, cache, sizeof(cache));
+        print_hash("checksums", variant, status, checksums, sizeof(checksums));
     }
     destroy_context(context);
     return 0;

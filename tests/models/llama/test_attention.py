@@ -24,7 +24,7 @@ def attend_in_chunks(kernels, projections, head_counts, ends, cache_type, max_fr
         arrays = (projections[start:], cache, frequencies, layout.token_rows)
         arrays += (layout.token_positions, BLOCK_TABLES, output[start:])
         sizes = (end - start, BLOCK_TABLES.size, BLOCK_TABLES.size, *head_counts, head_size)
-        sizes += (CACHE_TYPES.index(cache_type),)
+        sizes += (CACHE_TYPES.index(cache_type), None)
         kernels.call_kernel("attend_tokens", *(array.ctypes.data for array in arrays), *sizes)
     return output
 

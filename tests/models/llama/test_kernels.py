@@ -25,7 +25,7 @@ def attend_with_one_head(kernels, projections, frequencies, layout, cache):
     arrays = (projections, cache, frequencies, layout.token_rows, layout.token_positions)
     addresses = [array.ctypes.data for array in (*arrays, layout.block_tables, output)]
     sizes = (len(output), len(cache) // BLOCK_TOKEN_COUNT, layout.block_tables.shape[1])
-    kernels.call_kernel("attend_tokens", *addresses, *sizes, 1, 1, output.shape[1], 0)
+    kernels.call_kernel("attend_tokens", *addresses, *sizes, 1, 1, output.shape[1], 0, None)
 
 
 def gate_rows(kernels, gates, values):

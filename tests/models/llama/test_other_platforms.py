@@ -49,7 +49,7 @@ def expected_hashes(tmp_path_factory):
     path = tmp_path_factory.mktemp("host") / "driver"
     run_command("cc", DRIVER_SOURCE, load_library()._name, "-o", path)
     hashes = run_command(path, list_instruction_sets()[0])
-    assert hashes.count("status 0") == len(hashes.splitlines()) == 23
+    assert hashes.count("status 0") == len(hashes.splitlines()) == 29
     return hashes
 
 

@@ -293,8 +293,8 @@ def _diagnose_memory_faults(nodes: list[NodeStatus]) -> Diagnosis | None:
     if faulty := [node for node in nodes if node.memory_fault_count]:
         return Diagnosis(
             "memory_fault",
-            f"Weights changed in the memory of {join_names(faulty)}, and were discarded.",
-            "Test the memory of those desktops. A second fault within 24 hours excludes a worker.",
+            f"Weights or cache changed in the memory of {join_names(faulty)}, and were discarded.",
+            "Test the memory of those desktops. Repeated faults within 24 hours exclude a worker.",
         )
     return None
 

@@ -99,7 +99,7 @@ def _apply_session(node: NodeStatus, session: WorkerSession, member: MemberStatu
         node.owned_layers = sorted(report.owned_layers)
         node.transfers, node.statistics = report.transfers, report.statistics
         node.explanation, node.failure_domain = report.error, report.failure_domain
-        node.memory_fault_count = report.memory_fault_count
+        node.memory_fault_count = report.memory_fault_count + report.cache_fault_count
         node.is_yielding = report.is_yielding
         if report.pause_end_delay_s is not None:  # in whole minutes, which hides the report's delay
             end_s = node.last_seen_unix_time_s + report.pause_end_delay_s

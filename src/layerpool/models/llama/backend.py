@@ -37,6 +37,7 @@ class LlamaBackend:
     def __init__(self, config: LlamaConfig, kernels: Kernels) -> None:
         self.config = config
         self.kernels = kernels
+        self.row_checksum_function = kernels.compute_row_checksums
 
     def list_row_ranges(self, layer_index: int) -> list[RowRange]:
         return list_row_ranges(self.config, layer_index)

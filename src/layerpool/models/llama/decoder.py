@@ -9,7 +9,7 @@ from functools import lru_cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from layerpool.models.checksums import CheckedRows
+from layerpool.models.checksums import CheckedRows, RowChecksums
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, YieldCallback
 from layerpool.models.llama.blobs import Section
 from layerpool.models.llama.buffers import PROJECTION_NAMES, create_buffer_layout
@@ -140,6 +140,7 @@ class Decoder:
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
         max_buffer_bytes: int = sys.maxsize,
+        checksums: RowChecksums | None = None,
     ) -> tuple[ByteArray, FloatArray]:
         """Write `cache`, and return the new residual stream and the buffer of native/decoder.c.
 
@@ -162,6 +163,7 @@ class Decoder:
             get_address(activations, np.uint8, *shape),
             read_address(output),
             get_address(cache, np.uint8, len(cache), self._cache_entry_bytes),
+            None if checksums is None else get_address(checksums, np.uint32, len(cache)),
             len(cache) // BLOCK_TOKEN_COUNT,
         )
         if yield_thread:

@@ -14,8 +14,8 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from layerpool.errors import LayerpoolError
-from layerpool.models.checksums import CorruptWeightsError
-from layerpool.models.interface import YIELD_INTERVAL_S, YieldCallback
+from layerpool.models.checksums import CorruptCacheError, CorruptWeightsError, RowChecksums
+from layerpool.models.interface import YIELD_INTERVAL_S, ByteArray, YieldCallback
 from layerpool.models.llama.matrices import PackedMatrix
 from layerpool.models.llama.weights import BLOCK_SIZE, FloatArray
 
@@ -26,6 +26,7 @@ MAX_THREAD_COUNT = 1024
 _STATUS_OUT_OF_MEMORY = 1
 _STATUS_INVALID_BLOCK = 2
 _STATUS_CORRUPT_WEIGHTS = 3
+_STATUS_CORRUPT_CACHE = 4
 _NativeCallback = ctypes.CFUNCTYPE(None)
 
 
@@ -56,13 +57,17 @@ def _declare_functions(library: ctypes.CDLL) -> None:
     library.supports_instruction_set.argtypes = [ctypes.c_char_p]
     library.create_context.argtypes = [ctypes.c_char_p, integer]
     library.create_context.restype = pointer
+    library.get_instruction_set.argtypes = [pointer]
+    library.get_instruction_set.restype = pointer
+    library.compute_row_checksums.argtypes = [pointer] * 3 + [integer] * 2
+    library.compute_row_checksums.restype = None
     library.destroy_context.argtypes = [pointer]
     library.destroy_context.restype = None
     library.multiply_matrix.argtypes = [pointer] * 5 + [integer] * 2
     library.normalize_rows.argtypes = [pointer] * 4 + [integer] * 2 + [ctypes.c_float]
     library.gate_rows.argtypes = [pointer] * 3 + [integer] * 2
-    library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 7
-    library.run_layer.argtypes = [pointer] * 8 + [integer]
+    library.attend_tokens.argtypes = [pointer] * 8 + [integer] * 7 + [pointer]
+    library.run_layer.argtypes = [pointer] * 9 + [integer]
     library.run_preemptible_layer.argtypes = [
         *library.run_layer.argtypes,
         _NativeCallback,
@@ -119,6 +124,7 @@ class Kernels:
         self._lock = threading.RLock()  # a `YieldCallback` may call kernels
         self._call_depth = 0
         self._create_context()
+        self._functions = self._library.get_instruction_set(self._context)
 
     def set_thread_count(self, thread_count: int) -> None:
         """Request `thread_count` threads for later kernels.
@@ -184,6 +190,17 @@ class Kernels:
         )
         return output
 
+    def compute_row_checksums(self, rows: ByteArray) -> RowChecksums:
+        """Implement `RowChecksumFunction` as in native/entry_checksum.h, without the lock."""
+        row_count, word_count = len(rows), rows.shape[1] // 2
+        _require_vector_multiple("word_count", word_count)
+        address = get_address(rows, np.uint8, row_count, 2 * word_count)
+        checksums = np.empty(row_count, np.uint32)
+        self._library.compute_row_checksums(
+            self._functions, address, read_address(checksums), row_count, word_count
+        )
+        return checksums
+
     def call_preemptible_kernel(
         self, name: str, yield_thread: YieldCallback, *arguments: object
     ) -> None:
@@ -222,3 +239,5 @@ class Kernels:
             raise ValueError("block_tables maps a position to no block of the cache")
         if status == _STATUS_CORRUPT_WEIGHTS:
             raise CorruptWeightsError(f"the weights of {name} fail their checksum")
+        if status == _STATUS_CORRUPT_CACHE:
+            raise CorruptCacheError(f"a cache entry of {name} fails its checksum")

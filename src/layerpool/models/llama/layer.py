@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import numpy as np
 
-from layerpool.models.checksums import CheckedRows
+from layerpool.models.checksums import CheckedRows, RowChecksums
 from layerpool.models.interface import (
     BatchLayout,
     ByteArray,
@@ -56,11 +56,12 @@ class LlamaLayer:
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        checksums: RowChecksums | None = None,
     ) -> ByteArray:
         if activations.base is not None:  # the output of a layer is contiguous and aligned
             activations = _view_as_floats(activations).view(np.uint8)
         return self._decoder.run_forward(
-            activations, layout, cache, yield_thread, MAX_BUFFER_BYTES
+            activations, layout, cache, yield_thread, MAX_BUFFER_BYTES, checksums
         )[0]
 
     def compute_logits(self, activations: ByteArray) -> FloatArray:

@@ -9,7 +9,7 @@ from pathlib import Path
 import numpy as np
 from blake3 import blake3
 
-from layerpool.models.checksums import BlobChecksums, RowRange
+from layerpool.models.checksums import BlobChecksums, RowChecksums, RowRange
 from layerpool.models.interface import (
     BLOCK_TOKEN_COUNT,
     BatchLayout,
@@ -24,7 +24,7 @@ from layerpool.models.interface import (
 from layerpool.models.sampling import Logits
 from layerpool.models.synthetic.config import SyntheticConfig, parse_config
 from layerpool.models.synthetic.cost import PROFILE_VARIABLE, CpuBudget, ProfileReader
-from layerpool.models.synthetic.kernel import KernelLayer
+from layerpool.models.synthetic.kernel import KernelLayer, compute_row_checksums
 from layerpool.models.synthetic.weights import WORD_BYTES, DerivedRows, StoredRows, count_words
 
 
@@ -57,6 +57,7 @@ class SyntheticBackend:
         self.config = config
         self.profile = ProfileReader(profile_path)
         self.budget = CpuBudget()
+        self.row_checksum_function = compute_row_checksums
 
     def list_row_ranges(self, layer_index: int) -> list[RowRange]:
         row_bytes = count_words(self.config.activation_bytes) * WORD_BYTES
@@ -106,9 +107,10 @@ class _BudgetedLayer:
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        checksums: RowChecksums | None = None,
     ) -> ByteArray:
         start_cpu_s = time.thread_time()
-        outputs = self._kernel.forward(activations, layout, cache)
+        outputs = self._kernel.forward(activations, layout, cache, checksums=checksums)
         config = self._backend.config
         cost_ms = (
             config.batch_cost_ms

@@ -6,6 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from layerpool.models.checksums import (
+    SHORT_CHECKSUM_MODULUS,
+    CorruptCacheError,
+    RowChecksums,
+    compute_short_checksums,
+)
 from layerpool.models.interface import (
     BatchLayout,
     ByteArray,
@@ -33,6 +39,7 @@ END_TOKEN_PERIOD = 256
 """The end token has the largest logit once in this many tokens, on average."""
 
 _MAX_CHUNK_BYTES = 2**20  # of the entries that are written or gathered at once
+_HALF_BITS = np.uint32(16)  # of a checksum
 _FULL_ENTRY_COUNT = 2  # the previous entry and a pseudorandom earlier one
 _SWEEP_STEPS = np.arange(1, SWEEP_ENTRY_COUNT + 1)
 _SWEEP_MULTIPLIERS = derive_words("sweep", SWEEP_ENTRY_COUNT)
@@ -88,6 +95,26 @@ def _sum_products(rows: WordArray, multipliers: WordArray) -> WordArray:
     return sums
 
 
+def _get_first_words(rows: ByteArray) -> WordArray:
+    return rows[:, :WORD_BYTES].view(np.uint64)[:, 0]
+
+
+def _compute_word_checksums(words: WordArray) -> RowChecksums:
+    return (words % np.uint64(SHORT_CHECKSUM_MODULUS)).astype(np.uint32)
+
+
+def compute_row_checksums(rows: ByteArray) -> RowChecksums:
+    """The high 16 bits cover only the first word, which is all that the sweep reads."""
+    checksums = _compute_word_checksums(_get_first_words(rows)) << _HALF_BITS
+    checksums |= compute_short_checksums(rows)
+    return checksums
+
+
+def _check_entries(actual: RowChecksums, expected: RowChecksums) -> None:
+    if actual.tobytes() != expected.tobytes():
+        raise CorruptCacheError("a cache entry fails its checksum")
+
+
 class KernelLayer:
     """Implements `Layer` with no added cost."""
 
@@ -116,6 +143,7 @@ class KernelLayer:
         layout: BatchLayout,
         cache: ByteArray,
         yield_thread: YieldCallback | None = None,
+        checksums: RowChecksums | None = None,
     ) -> ByteArray:
         reads = _get_cache_reads(layout)
         inputs = _convert_to_words(activations)
@@ -128,15 +156,24 @@ class KernelLayer:
         step = max(_MAX_CHUNK_BYTES // self._entry_bytes, 1)
         chunks = [slice(start, start + step) for start in range(0, len(inputs), step)]
         for chunk in chunks:
-            entries = hashes[chunk, None] * self._entry_multipliers
-            cache[layout.token_slots[chunk]] = _convert_to_bytes(entries, self._entry_bytes)
+            words = hashes[chunk, None] * self._entry_multipliers
+            entries = cache[layout.token_slots[chunk]] = _convert_to_bytes(words, self._entry_bytes)
+            if checksums is not None:
+                checksums[layout.token_slots[chunk]] = compute_row_checksums(entries)
 
         for chunk in chunks:
-            entries = _convert_to_words(cache[reads.full_slots[chunk]])
-            entries = entries.reshape(len(entries), -1)
-            hashes[chunk] += _sum_products(entries, self._context_multipliers)
-        first_words = cache[:, :WORD_BYTES].view(np.uint64)[:, 0]
-        hashes += _sum_products(first_words[reads.sweep_slots], _SWEEP_MULTIPLIERS)
+            slots = reads.full_slots[chunk].ravel()
+            entries = cache[slots]
+            words = _convert_to_words(entries).reshape(len(slots) // _FULL_ENTRY_COUNT, -1)
+            hashes[chunk] += _sum_products(words, self._context_multipliers)
+            if checksums is not None:
+                _check_entries(compute_row_checksums(entries), checksums[slots])
+        words = _get_first_words(cache)[reads.sweep_slots]
+        hashes += _sum_products(words, _SWEEP_MULTIPLIERS)
+        if checksums is not None:
+            _check_entries(
+                _compute_word_checksums(words), checksums[reads.sweep_slots] >> _HALF_BITS
+            )
         outputs += inputs
         outputs ^= mix_words(hashes)[:, None]
         return _convert_to_bytes(outputs, self._activation_bytes)

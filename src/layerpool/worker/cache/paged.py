@@ -12,10 +12,11 @@ from itertools import chain, repeat
 
 import numpy as np
 
+from layerpool.models.checksums import ROW_CHECKSUM_BYTES, RowChecksumFunction, RowChecksums
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout, ByteArray, IndexArray
 from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, Prefix, TrustedCache
 from layerpool.worker.cache.drafts import DraftTable
-from layerpool.worker.pages import CacheMemory, create_cache_memory
+from layerpool.worker.pages import CacheMemory, create_cache_memory, map_array
 
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
 MIN_SPARE_BLOCK_COUNT = 128
@@ -36,8 +37,14 @@ class LayerCache:
     fenced_lengths: IndexArray  # the part of it that the last fence kept, and nothing replaces
     # By sequence index: the sorted positions `[start, end)` that arrived ahead of that prefix.
     detached_ranges: dict[int, list[tuple[int, int]]] = field(default_factory=dict)
-    is_corrupt: bool = False  # a job found the layer's weights changed, and so no job may pass it
+    checksums: RowChecksums | None = None  # [slot]; replaced with `entries`
+    is_corrupt: bool = False  # a job failed a checksum here, so no job may pass until the fence
     populated_block_count: int = 0  # the pages of the used blocks below it have been made resident
+
+    def write_entries(self, slots: IndexArray, entries: ByteArray, checksums: RowChecksums) -> None:
+        self.entries[slots] = entries
+        if self.checksums is not None:
+            self.checksums[slots] = checksums
 
 
 class PagedCache:
@@ -54,9 +61,12 @@ class PagedCache:
         max_context_tokens: int,
         max_layer_bytes: int,
         create_memory: Callable[[int, int], CacheMemory] = create_cache_memory,
+        compute_checksums: RowChecksumFunction | None = None,
     ) -> None:
+        self.compute_checksums = compute_checksums
         self.is_in_use: Callable[[], bool] = lambda: False  # whether a job may access the entries
-        self.is_written: Callable[[int], bool] = lambda sequence_id: False  # by a running job
+        # The entries of a sequence that running jobs access.
+        self.get_accessed_length: Callable[[int], int] = lambda sequence_id: 0
         self._create_memory = create_memory
         self._limits = (max_context_tokens, max_layer_bytes)
         self.entry_bytes = entry_bytes
@@ -118,7 +128,9 @@ class PagedCache:
         return not min_count <= mapped_count <= 2 * target_count
 
     def create_empty_copy(self) -> PagedCache:
-        return PagedCache(self.entry_bytes, *self._limits, self._create_memory)
+        return PagedCache(
+            self.entry_bytes, *self._limits, self._create_memory, self.compute_checksums
+        )
 
     def get_lengths(self, layer: int, indexes: IndexArray) -> IndexArray:
         """Return the prefixes that `layer` has. `indexes` is a result of `find_indexes`."""
@@ -139,6 +151,7 @@ class PagedCache:
         memory.set_huge_pages(self.uses_huge_pages)
         lengths = np.zeros(len(self._block_counts), np.int64)
         self.layers[layer] = LayerCache(memory, self._get_entries(memory), lengths, lengths.copy())
+        self._resize_checksums(self.layers[layer])
 
     def find_indexes(self, sequence_ids: Iterable[int]) -> IndexArray:
         """Return the index of each sequence, or -1 if it is not registered."""
@@ -234,10 +247,12 @@ class PagedCache:
     def truncate_extent(self, sequence_id: int, kept_length: int) -> None:
         """Free the blocks that hold none of the sequence's first `kept_length` entries.
 
-        A sequence that `is_written` keeps them, since another sequence would get them at once.
+        Those that a job accesses stay, since another sequence would get them at once.
         """
         index, block_count = self.indexes[sequence_id], -(-kept_length // BLOCK_TOKEN_COUNT)
-        if self._block_counts[index] <= block_count or self.is_written(sequence_id):
+        if self._block_counts[index] <= block_count:
+            return
+        if self.get_accessed_length(sequence_id) > block_count * BLOCK_TOKEN_COUNT:
             return
         self._free_last_blocks(index, block_count)
         max_length = block_count * BLOCK_TOKEN_COUNT
@@ -264,6 +279,7 @@ class PagedCache:
             lengths = np.minimum(layer_cache.lengths[indexes], np.maximum(limits, fenced_lengths))
             layer_cache.lengths[indexes] = layer_cache.fenced_lengths[indexes] = lengths
             layer_cache.detached_ranges.clear()
+            layer_cache.is_corrupt = False
         for entry in trusted:  # a new leader does not count the blocks of uncommitted entries
             self.truncate_extent(entry.sequence_id, entry.max_length)
 
@@ -334,6 +350,16 @@ class PagedCache:
                 del layer_cache.entries
                 layer_cache.memory.resize(self._mapped_block_count * self._block_bytes)
                 layer_cache.entries = self._get_entries(layer_cache.memory)
+                self._resize_checksums(layer_cache)
+
+    def _resize_checksums(self, layer_cache: LayerCache) -> None:
+        if self.compute_checksums:
+            previous, size = layer_cache.checksums, self._next_block * BLOCK_TOKEN_COUNT
+            size_bytes = len(layer_cache.entries) * ROW_CHECKSUM_BYTES
+            memory = map_array(size_bytes, has_huge_pages=False)
+            layer_cache.checksums = memory.view(np.uint32)
+            if previous is not None:
+                layer_cache.checksums[:size] = previous[:size]
 
     def prepare_free_blocks(self, block_count: int) -> list[tuple[int, int]]:
         """Count the next blocks to be allocated as resident, and return their pages to populate."""

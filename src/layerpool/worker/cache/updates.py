@@ -9,6 +9,7 @@ from itertools import chain, compress
 import numpy as np
 from msgspec.structs import replace
 
+from layerpool.models.checksums import RowChecksumFunction, RowChecksums
 from layerpool.models.interface import ByteArray, IndexArray
 from layerpool.protocol.messages import CacheSegment
 from layerpool.transport.frames import Buffer, ProtocolError
@@ -16,6 +17,7 @@ from layerpool.transport.link import MAX_CHUNK_BYTES
 from layerpool.worker.cache.paged import CacheInUseError, LayerCache, PagedCache
 
 LENGTH_TYPE = np.dtype("<i4")
+CHECKSUM_TYPE = np.dtype("<u4")
 
 
 def count_segment_entries(segment: CacheSegment) -> int:
@@ -24,9 +26,8 @@ def count_segment_entries(segment: CacheSegment) -> int:
 
 def select_rows(segment: CacheSegment, is_selected: Collection[bool]) -> CacheSegment:
     columns = (segment.sequence_ids, segment.start_positions, segment.token_counts)
-    return CacheSegment(
-        segment.layers, *(list(compress(column, is_selected)) for column in columns)
-    )
+    sequence_ids, starts, counts = (list(compress(column, is_selected)) for column in columns)
+    return CacheSegment(segment.layers, sequence_ids, starts, counts)
 
 
 def split_segment(segment: CacheSegment, entry_bytes: int) -> Iterator[CacheSegment]:
@@ -71,7 +72,7 @@ def merge_segments(segments: Iterable[CacheSegment]) -> list[CacheSegment]:
 def read_segments(
     cache: PagedCache, segments: Iterable[CacheSegment]
 ) -> tuple[list[CacheSegment], list[ByteArray]]:
-    """Copy the entries of `segments`, and omit the layers and rows that `cache` lacks.
+    """Copy the entries of `segments` and their checksums. Omit what `cache` lacks.
 
     A row ends at its sequence's maximum length, if it has one.
     """
@@ -94,13 +95,31 @@ def read_segments(
                 segment = select_rows(segment, is_present)
                 indexes, starts, counts = (array[is_present] for array in (indexes, starts, counts))
             slots = cache.get_slots(indexes, starts, counts)
-            present_segments.append(
-                CacheSegment(
-                    layers, segment.sequence_ids, segment.start_positions, segment.token_counts
-                )
-            )
+            tables = (cache.layers[key].checksums for key in layers)
+            checksums = b"".join(table[slots].data for table in tables if table is not None)
+            present_segments.append(replace(segment, layers=layers, checksums=checksums))
             arrays += [cache.layers[key].entries.take(slots, axis=0) for key in layers]
     return present_segments, arrays
+
+
+def find_corrupt_layers(
+    compute_checksums: RowChecksumFunction, segments: list[CacheSegment], arrays: list[ByteArray]
+) -> set[int]:
+    """Return the layers of which a result of `read_segments` has a changed entry."""
+    corrupt_layers, remaining_arrays = set(), iter(arrays)
+    for segment in segments:
+        for layer, expected in zip(segment.layers, _decode_checksums(segment), strict=True):
+            if compute_checksums(next(remaining_arrays)).tobytes() != expected.tobytes():
+                corrupt_layers.add(layer)
+    return corrupt_layers
+
+
+def _decode_checksums(segment: CacheSegment) -> RowChecksums:
+    """Return `[layer, token]`."""
+    expected_bytes = count_segment_entries(segment) * CHECKSUM_TYPE.itemsize
+    if (size_bytes := len(segment.checksums)) != expected_bytes:
+        raise ProtocolError(f"got {size_bytes} bytes of checksums, expected {expected_bytes}")
+    return np.frombuffer(segment.checksums, CHECKSUM_TYPE).reshape(len(segment.layers), -1)
 
 
 def apply_segments(
@@ -128,8 +147,12 @@ def apply_segments(
         ]
         if not any(live_rows) or cache.layers.keys().isdisjoint(segment.layers):
             continue
+        checksums = np.empty(layer_entries.shape[:2], CHECKSUM_TYPE)
+        if cache.compute_checksums:
+            checksums = _decode_checksums(segment)
         if not all(live_rows):
-            layer_entries = layer_entries[:, np.repeat(live_rows, segment.token_counts)]
+            is_live_token = np.repeat(live_rows, segment.token_counts)
+            layer_entries, checksums = layer_entries[:, is_live_token], checksums[:, is_live_token]
             segment = select_rows(segment, live_rows)
         indexes = cache.get_indexes(segment.sequence_ids)
         starts = np.array(segment.start_positions, np.int64)
@@ -138,19 +161,19 @@ def apply_segments(
         except CacheInUseError:
             continue  # the follower finds the gap, and pulls it
         ends = starts + layout.token_counts
-        for layer, entries in zip(segment.layers, layer_entries, strict=True):
+        for layer, entries, sums in zip(segment.layers, layer_entries, checksums, strict=True):
             if not (layer_cache := cache.layers.get(layer)) or not accepts_copies(layer):
                 continue
             lengths = layer_cache.lengths[indexes]
             if not layer_cache.detached_ranges and starts.tobytes() == lengths.tobytes():
-                layer_cache.entries[layout.token_slots] = entries
+                layer_cache.write_entries(layout.token_slots, entries, sums)
                 layer_cache.lengths[indexes] = ends
                 continue
             if (starts < lengths).any():
                 is_new = layout.token_positions >= lengths[layout.token_rows]
-                layer_cache.entries[layout.token_slots[is_new]] = entries[is_new]
+                layer_cache.write_entries(layout.token_slots[is_new], entries[is_new], sums[is_new])
             else:
-                layer_cache.entries[layout.token_slots] = entries
+                layer_cache.write_entries(layout.token_slots, entries, sums)
             for row in zip(indexes.tolist(), segment.start_positions, ends.tolist(), strict=True):
                 _add_range(layer_cache, *row)
         cache.enforce_max_lengths(cache.max_lengths.keys() & segment.sequence_ids)

@@ -31,7 +31,6 @@ from layerpool.worker.cache.updates import (
     count_segment_entries,
     encode_lengths,
     merge_segments,
-    read_segments,
     split_segment,
 )
 from layerpool.worker.jobs import Job, get_written_segments
@@ -283,9 +282,8 @@ class CachePublisher:
         sender: ChunkSender | None = None,
     ) -> None:
         if not connection.is_closed:  # a revocation closes it, and voids the positions
-            parts = [read_segments(cache, segments) for cache in self._node.caches if cache.layers]
-            segments = [segment for present_segments, _ in parts for segment in present_segments]
-            payloads = [array.data.cast("B") for _, arrays in parts for array in arrays]
+            segments, arrays = self._node.read_checked_entries(segments)
+            payloads = [array.data.cast("B") for array in arrays]
             self.sent_bytes += sum(map(len, payloads))
             feedback = sender.create_feedback() if sender else None
             connection.send(CacheUpdate(self._node.stamp, segments, False, feedback), payloads)

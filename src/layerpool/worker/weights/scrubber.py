@@ -1,4 +1,4 @@
-"""Verifies the weights that no kernel reads, and keeps the record of this worker's memory faults.
+"""Verifies the weights that no kernel reads.
 
 The kernels alone keep results exact. This finds a fault before a failover needs the layer.
 """
@@ -6,11 +6,9 @@ The kernels alone keep results exact. This finds a fault before a failover needs
 from __future__ import annotations
 
 import asyncio
-import logging
 import weakref
 from collections.abc import Awaitable, Callable
 
-from layerpool.environment import get_time_s
 from layerpool.models.interface import ByteArray
 from layerpool.transport.tasks import run_concurrently
 from layerpool.worker.node import WorkerNode
@@ -19,11 +17,8 @@ from layerpool.worker.weights.files import WeightFiles
 STEP_BYTES = 16 * 2**20
 BACKGROUND_BYTES_PER_S = 16e6  # under 1% of a core
 BACKGROUND_INTERVAL_S = 30.0  # between two passes over all layers
-FAULT_RETENTION_S = 24 * 3600.0
 
 ChunkWriter = Callable[[int, ByteArray], Awaitable[None]]
-
-logger = logging.getLogger(__name__)
 
 
 class WeightScrubber:
@@ -33,26 +28,20 @@ class WeightScrubber:
         self._node = node
         self._files = files
         self._get_weights = get_weights
-        self._fault_times_s: list[float] = []
         self._suspect_layers: set[int] = set()  # loaded before the last fault; not verified since
         self._requested_layers: set[int] = set()
         self._request_event = asyncio.Event()
 
-    def count_faults(self) -> int:
-        """Return the number of memory faults within `FAULT_RETENTION_S`."""
-        return sum(get_time_s() - time_s < FAULT_RETENTION_S for time_s in self._fault_times_s)
-
-    def record_fault(self, layer: int) -> None:
-        """Record a memory fault in `layer`.
+    def handle_fault(self, layer: int) -> bool:
+        """Return whether the changed weights of `layer` are a new memory fault.
 
         One fault can change several layers, so all are verified at once and count as one.
         """
-        logger.error("the weights of layer %d changed in memory; discarding the layer", layer)
-        if layer not in self._suspect_layers:
-            self._fault_times_s.append(get_time_s())
+        if is_new := layer not in self._suspect_layers:
             self._suspect_layers = set(self._node.layers)
             self._request_event.set()
         self._suspect_layers.discard(layer)
+        return is_new
 
     def request_verification(self, layer: int) -> None:
         """Request a verification of `layer`, which a peer has rejected.

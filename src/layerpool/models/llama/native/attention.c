@@ -35,6 +35,18 @@ static int64_t get_task_token_count(const AttentionJob *job) {
     return get_maximum(1, job->task_query_count * job->key_head_count / job->query_head_count);
 }
 
+static bool is_gathered(const AttentionJob *job, int64_t first, int64_t count) {
+    return job->cache_type == CACHE_FLOAT16 &&
+           count * job->query_head_count >= MIN_GATHERED_QUERY_COUNT * job->key_head_count &&
+           job->token_positions[first] + count >= MIN_GATHERED_KEY_COUNT;
+}
+
+/* A decode step is bound by memory, so it checks the entries while it reads them. The tasks of a
+ * longer chunk read each entry several times, and one pass after the last of them costs less. */
+static bool is_checked_by_tasks(const AttentionJob *job, int64_t first, int64_t count) {
+    return count <= get_task_token_count(job) && !is_gathered(job, first, count);
+}
+
 /* Returns the scratch size of a task with query_count queries for each of head_count heads. */
 static int64_t get_scratch_size(const AttentionJob *job, int64_t head_count, int64_t query_count,
                                 int64_t key_count) {
@@ -60,7 +72,8 @@ static void append_tasks(AttentionJob *job, AttentionTask range, int64_t max_hea
             if (count > token_count) count = 3 * count <= 4 * token_count ? count / 2 : token_count;
             job->tasks[job->task_count++] = (AttentionTask){
                 range.first_token + token, count, range.first_head + head,
-                get_minimum(head_count, range.head_count - head)};
+                get_minimum(head_count, range.head_count - head),
+                .sums_entries = is_checked_by_tasks(job, range.first_token, range.token_count)};
         }
     int64_t key_count = job->token_positions[range.first_token] + range.token_count;
     job->scratch_size = get_maximum(
@@ -125,9 +138,7 @@ static Status attend_sequences(Context *context, AttentionJob *job, int64_t toke
     int64_t max_head_count = get_maximum(1, token_count * job->key_head_count / context->thread_count);
     for (int64_t first = 0, count; first < token_count; first += count) {
         count = count_sequence_tokens(job, first, token_count);
-        if (job->cache_type == CACHE_FLOAT16 &&
-            count * job->query_head_count >= MIN_GATHERED_QUERY_COUNT * job->key_head_count &&
-            job->token_positions[first] + count >= MIN_GATHERED_KEY_COUNT)
+        if (is_gathered(job, first, count))
             RETURN_IF_FAILED(attend_gathered_heads(context, *job, first, count));
         else
             append_tasks(job, (AttentionTask){first, count, 0, job->key_head_count}, max_head_count);
@@ -135,18 +146,39 @@ static Status attend_sequences(Context *context, AttentionJob *job, int64_t toke
     return run_attention_tasks(context, job);
 }
 
+/* job is a copy whose tasks have run. Those of one sequence are adjacent. */
+static Status check_entries(Context *context, AttentionJob job, int64_t token_count) {
+    for (const AttentionTask *task = job.tasks, *end = task + job.task_count; task < end;) {
+        uint32_t plain_sum = 0, weighted_sum = 0;
+        for (int64_t first = task->first_token; task < end && task->first_token == first; task++)
+            plain_sum += task->plain_sum, weighted_sum += task->weighted_sum;
+        if (plain_sum || weighted_sum) return STATUS_CORRUPT_CACHE;
+    }
+    _Atomic bool is_corrupt = false;
+    job.is_corrupt = &is_corrupt;
+    for (int64_t first = 0, count; first < token_count; first += count) {
+        count = count_sequence_tokens(&job, first, token_count);
+        if (is_checked_by_tasks(&job, first, count)) continue;
+        job.tasks = &(AttentionTask){first, count};
+        run_preemptible_tasks(context, context->instruction_set->check_block, &job,
+                              divide_rounding_up(job.token_positions[first] + count, BLOCK_TOKEN_COUNT));
+    }
+    return is_corrupt ? STATUS_CORRUPT_CACHE : STATUS_OK;
+}
+
 EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cache,
                             const float *frequencies, const int64_t *token_rows,
                             const int64_t *token_positions, const int32_t *block_tables,
                             float *output, int64_t token_count, int64_t block_count,
                             int64_t table_width, int64_t query_head_count, int64_t key_head_count,
-                            int64_t head_size, int64_t cache_type) {
+                            int64_t head_size, int64_t cache_type, uint32_t *checksums) {
     if (!token_count) return STATUS_OK;
     AttentionJob job = {
         .projections = projections, .cache = cache, .frequencies = frequencies, .output = output,
         .token_rows = token_rows, .token_positions = token_positions, .block_tables = block_tables,
         .table_width = table_width, .query_head_count = query_head_count,
         .key_head_count = key_head_count, .head_size = head_size, .cache_type = cache_type,
+        .checksums = checksums,
     };
     int64_t tile_count = /* at least four tasks a thread where possible, to balance the load */
         token_count * query_head_count / (4 * context->thread_count * TILED_QUERY_COUNT);
@@ -160,6 +192,7 @@ EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cach
     if (!job.tasks) return STATUS_OUT_OF_MEMORY;
     run_preemptible_tasks(context, context->instruction_set->store_token, &job, token_count);
     Status status = attend_sequences(context, &job, token_count);
+    if (status == STATUS_OK && checksums) status = check_entries(context, job, token_count);
     free(job.tasks);
     return status;
 }

@@ -7,6 +7,7 @@
 
 #define MAX_FLOAT16 65504.0f
 
+#include "entry_checksum.h"
 #include "integer_cache.h"
 
 /* Taylor series in float64, because libm's sin and cos differ between systems. angle >= 0. */
@@ -34,7 +35,7 @@ INLINE float *get_projections(const AttentionJob *job, int64_t token) {
     return job->projections + token * get_projection_size(job);
 }
 
-/* Rotates one token's queries and keys in place, and writes its cache entry. */
+/* Rotates one token's queries and keys in place, and writes its cache entry and checksum. */
 static void store_token(const void *argument, int64_t token, int thread_index) {
     const AttentionJob *job = argument;
     int64_t half_size = job->head_size / 2, position = job->token_positions[token];
@@ -50,27 +51,33 @@ static void store_token(const void *argument, int64_t token, int thread_index) {
         }
     }
     const float *source = projections + job->query_head_count * job->head_size;
-    uint16_t *entry = get_cache_entry(job, job->token_rows[token], position);
-    if (job->cache_type == CACHE_INT16) {
-        store_integer_entry(job, projections, entry);
-        return;
-    }
-    for (int64_t index = 0; index < get_entry_size(job); index += LANE_COUNT)
-        store_float16(entry + index, clamp_vector(load_vector(source + index), MAX_FLOAT16));
+    int64_t slot = get_cache_slot(job, job->token_rows[token], position), size = get_entry_size(job);
+    uint16_t *entry = job->cache + slot * size;
+    if (job->cache_type == CACHE_INT16) store_integer_entry(job, projections, entry);
+    else
+        for (int64_t index = 0; index < size; index += LANE_COUNT)
+            store_float16(entry + index, clamp_vector(load_vector(source + index), MAX_FLOAT16));
+    if (job->checksums) job->checksums[slot] = compute_row_checksum(entry, size);
 }
 
 /* Converts one head of entry_count entries, and prefetches that head of the next key group
- * unless next_entries is NULL. */
-INLINE void convert_entries(const uint16_t *entries, const uint16_t *next_entries,
-                            int64_t entry_size, int64_t entry_count, int64_t head_size,
-                            float *output) {
+ * unless next_entries is NULL. Returns their sums if is_summing; the head starts at first_word. */
+INLINE EntrySums convert_entries(const uint16_t *entries, const uint16_t *next_entries,
+                                 int64_t entry_size, int64_t entry_count, int64_t head_size,
+                                 int64_t first_word, const bool is_summing, float *output) {
+    EntrySums sums = {0};
+    WordLanes multipliers = get_multipliers(first_word);
     for (int64_t entry = 0; entry < entry_count; entry++) {
         for (int64_t index = 0; next_entries && index < head_size; index += 32)
             __builtin_prefetch(next_entries + entry * entry_size + index, 0, 2);
         for (int64_t index = 0; index < head_size; index += LANE_COUNT)
             store_vector(output + entry * head_size + index,
                          load_float16(entries + entry * entry_size + index));
+        if (is_summing)
+            append_entry_sums(&sums, add_words((SumLanes){0}, entries + entry * entry_size,
+                                               multipliers, head_size));
     }
+    return sums;
 }
 
 INLINE void score_keys(const float *query, const float *keys, int64_t head_size, float *scores) {
@@ -131,7 +138,8 @@ INLINE void accumulate_values(const float *probabilities, const float *values, i
 /* The first pass reads keys and writes scores[head][token][query of the group][position]. The
  * second pass reads values and those scores as probabilities. */
 INLINE void scan_cache(const AttentionJob *job, const AttentionTask *task, float *scores,
-                       int64_t score_stride, const int64_t head_size, const bool is_value_pass) {
+                       int64_t score_stride, EntrySums *sums, const int64_t head_size,
+                       const bool is_value_pass) {
     _Alignas(64) float converted[KEY_GROUP_SIZE * MAX_HEAD_SIZE];
     memset(converted, 0, KEY_GROUP_SIZE * head_size * sizeof(float));
     int64_t group_size = job->query_head_count / job->key_head_count;
@@ -147,8 +155,10 @@ INLINE void scan_cache(const AttentionJob *job, const AttentionTask *task, float
         float *query_scores = scores + start;
         for (int64_t head = task->first_head; head < task->first_head + task->head_count; head++) {
             int64_t offset = (is_value_pass * job->key_head_count + head) * head_size;
-            convert_entries(entries + offset, next_entries + offset, get_entry_size(job),
-                            entry_count, head_size, converted);
+            EntrySums run = convert_entries(entries + offset, next_entries + offset,
+                                            get_entry_size(job), entry_count, head_size, offset, true,
+                                            converted);
+            merge_entry_sums(sums, run, start + entry_count);
             for (int64_t index = 0; index < task->token_count; index++) {
                 int64_t token = task->first_token + index;
                 int64_t count = get_minimum(KEY_GROUP_SIZE, first_position + index + 1 - start);
@@ -168,12 +178,12 @@ INLINE void scan_cache(const AttentionJob *job, const AttentionTask *task, float
 }
 
 INLINE void run_attention_task(const AttentionJob *job, const AttentionTask *task, float *scores,
-                               const int64_t head_size) {
+                               EntrySums *sums, const int64_t head_size) {
     int64_t group_size = job->query_head_count / job->key_head_count;
     int64_t first_position = job->token_positions[task->first_token];
     int64_t score_stride =
         divide_rounding_up(first_position + task->token_count, KEY_GROUP_SIZE) * KEY_GROUP_SIZE;
-    scan_cache(job, task, scores, score_stride, head_size, false);
+    scan_cache(job, task, scores, score_stride, sums, head_size, false);
     for (int64_t query = 0; query < task->head_count * task->token_count * group_size; query++) {
         int64_t position = first_position + query / group_size % task->token_count;
         apply_softmax(scores + query * score_stride, position + 1, 1.0f / sqrtf((float)head_size));
@@ -183,7 +193,7 @@ INLINE void run_attention_task(const AttentionJob *job, const AttentionTask *tas
         memset(job->output + first_query * head_size, 0,
                task->head_count * group_size * head_size * sizeof(float));
     }
-    scan_cache(job, task, scores, score_stride, head_size, true);
+    scan_cache(job, task, scores, score_stride, sums, head_size, true);
 }
 
 #include "attention_tiles.h"
@@ -192,14 +202,16 @@ INLINE void run_attention_task(const AttentionJob *job, const AttentionTask *tas
 
 static void attend_tokens(const void *argument, int64_t task_index, int thread_index) {
     const AttentionJob *job = argument;
-    const AttentionTask *task = &job->tasks[task_index];
+    AttentionTask *task = &job->tasks[task_index];
+    EntrySums sums = {0};
     float *scores = job->scratch + thread_index * job->scratch_size;
     int64_t query_count = task->token_count * job->query_head_count / job->key_head_count;
-    if (job->cache_type == CACHE_INT16) run_integer_task(job, task, scores);
+    if (job->cache_type == CACHE_INT16) run_integer_task(job, task, scores, &sums);
     else if (query_count >= MIN_TILED_QUERY_COUNT || job->gathered.head_count)
-        run_tiled_task(job, task, scores);
+        run_tiled_task(job, task, scores, &sums);
     /* A constant head size lets the compiler unroll the inner loops. */
-    else if (job->head_size == 64) run_attention_task(job, task, scores, 64);
-    else if (job->head_size == 128) run_attention_task(job, task, scores, 128);
-    else run_attention_task(job, task, scores, job->head_size);
+    else if (job->head_size == 64) run_attention_task(job, task, scores, &sums, 64);
+    else if (job->head_size == 128) run_attention_task(job, task, scores, &sums, 128);
+    else run_attention_task(job, task, scores, &sums, job->head_size);
+    if (task->sums_entries && job->checksums) record_task_sums(job, task, &sums);
 }

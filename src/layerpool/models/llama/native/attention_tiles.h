@@ -17,6 +17,7 @@ typedef struct {
     const uint16_t *next_entries; /* the head's keys or values in the next key group */
     int64_t positions[TILED_QUERY_COUNT];
     float *scores; /* [key, padded_count] */
+    EntrySums *sums; /* NULL unless this tile checks the entries */
     _Alignas(64) float maxima[TILED_QUERY_COUNT], factors[TILED_QUERY_COUNT];
     /* The queries as [dimension, padded_count], and later the outputs as [query, dimension]. */
     _Alignas(64) float vectors[TILED_QUERY_COUNT * MAX_HEAD_SIZE];
@@ -35,8 +36,12 @@ INLINE void load_entries(const AttentionJob *job, QueryTile *tile, int64_t start
                          const int64_t head_size, const bool is_value_pass) {
     int64_t next_start = start + KEY_GROUP_SIZE < tile->end_position ? start + KEY_GROUP_SIZE : 0;
     tile->next_entries = get_head_entry(job, tile, next_start, is_value_pass || !next_start);
-    convert_entries(get_head_entry(job, tile, start, is_value_pass), NULL, tile->entry_size,
-                    get_minimum(KEY_GROUP_SIZE, tile->end_position - start), head_size, tile->entries);
+    const uint16_t *entries = get_head_entry(job, tile, start, is_value_pass);
+    int64_t count = get_minimum(KEY_GROUP_SIZE, tile->end_position - start);
+    int64_t first_word = (is_value_pass * job->key_head_count + tile->head) * head_size;
+    EntrySums run = convert_entries(entries, NULL, tile->entry_size, count, head_size, first_word,
+                                    tile->sums, tile->entries);
+    if (tile->sums) merge_entry_sums(tile->sums, run, start + count);
 }
 
 /* Callers spread the entries over their computation, because a burst of prefetches stalls. */
@@ -234,14 +239,17 @@ INLINE void attend_query_tile(const AttentionJob *job, const AttentionTask *task
 }
 
 static __attribute__((noinline)) void run_tiled_task(const AttentionJob *job,
-                                                     const AttentionTask *task, float *scores) {
+                                                     const AttentionTask *task, float *scores,
+                                                     EntrySums *sums) {
     QueryTile tile;
     tile.row = job->token_rows[task->first_token], tile.scores = scores;
     tile.entry_size = job->gathered.head_count ? job->head_size : get_entry_size(job);
     int64_t query_count = task->token_count * job->query_head_count / job->key_head_count;
     for (tile.head = task->first_head; tile.head < task->first_head + task->head_count; tile.head++)
-        for (int64_t first = 0; first < query_count; first += TILED_QUERY_COUNT)
+        for (int64_t first = 0; first < query_count; first += TILED_QUERY_COUNT) {
+            tile.sums = task->sums_entries && first + TILED_QUERY_COUNT >= query_count ? sums : NULL;
             if (job->head_size == 64) attend_query_tile(job, task, &tile, first, 64);
             else if (job->head_size == 128) attend_query_tile(job, task, &tile, first, 128);
             else attend_query_tile(job, task, &tile, first, job->head_size);
+        }
 }

@@ -96,7 +96,7 @@ typedef struct {
 /* Weights are checked during or after their use, and before their results enter the cache. */
 static Status run_attention(Context *context, const Decoder *decoder, const Batch *chunk,
                             const Buffers *buffers, const float *input, float *output,
-                            uint16_t *cache, int64_t block_count) {
+                            uint16_t *cache, uint32_t *checksums, int64_t block_count) {
     int64_t token_count = chunk->token_count;
     RETURN_IF_FAILED(normalize_rows(context, input, decoder->attention_norm, buffers->attention_input,
                                     token_count, decoder->query_key_value->depth, decoder->epsilon));
@@ -111,7 +111,7 @@ static Status run_attention(Context *context, const Decoder *decoder, const Batc
                                    chunk->token_rows, chunk->token_positions, chunk->block_tables,
                                    buffers->attention, token_count, block_count, chunk->table_width,
                                    decoder->query_head_count, decoder->key_head_count,
-                                   decoder->head_size, decoder->cache_type));
+                                   decoder->head_size, decoder->cache_type, checksums));
     return project_rows(context, buffers->attention, decoder->attention_output, input, output,
                         token_count);
 }
@@ -130,7 +130,7 @@ static Status run_dense_mlp(Context *context, const Decoder *decoder, const Buff
 /* Experts run after the last chunk, because each chunk would read them again. */
 EXPORT Status run_layer(Context *context, const Decoder *decoder, const Batch *batch,
                         const BufferLayout *layout, float *buffer, const float *input,
-                        float *output, uint16_t *cache, int64_t block_count) {
+                        float *output, uint16_t *cache, uint32_t *checksums, int64_t block_count) {
     const Buffers *buffers =
         &(Buffers){buffer + layout->attention_input, buffer + layout->attention,
                    buffer + layout->mlp_input, buffer + layout->gated, buffer + layout->projections};
@@ -141,7 +141,7 @@ EXPORT Status run_layer(Context *context, const Decoder *decoder, const Batch *b
                        get_minimum(layout->chunk_size, token_count - start), batch->table_width};
         float *chunk_output = output + start * hidden_size;
         RETURN_IF_FAILED(run_attention(context, decoder, &chunk, buffers, input + start * hidden_size,
-                                       chunk_output, cache, block_count));
+                                       chunk_output, cache, checksums, block_count));
         if (!has_experts)
             RETURN_IF_FAILED(run_dense_mlp(context, decoder, buffers, chunk_output, chunk.token_count));
     }
@@ -157,11 +157,12 @@ EXPORT Status run_layer(Context *context, const Decoder *decoder, const Batch *b
 /* As run_layer, and calls yield_thread after each interval_ns of computation. */
 EXPORT Status run_preemptible_layer(Context *context, const Decoder *decoder, const Batch *batch,
                                     const BufferLayout *layout, float *buffer, const float *input,
-                                    float *output, uint16_t *cache, int64_t block_count,
-                                    YieldCallback yield_thread, int64_t interval_ns) {
+                                    float *output, uint16_t *cache, uint32_t *checksums,
+                                    int64_t block_count, YieldCallback yield_thread,
+                                    int64_t interval_ns) {
     context->preemption = (Preemption){yield_thread, interval_ns, interval_ns};
     Status status =
-        run_layer(context, decoder, batch, layout, buffer, input, output, cache, block_count);
+        run_layer(context, decoder, batch, layout, buffer, input, output, cache, checksums, block_count);
     context->preemption = (Preemption){0};
     return status;
 }

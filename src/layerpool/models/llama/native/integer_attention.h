@@ -115,6 +115,35 @@ static void load_span(const AttentionJob *job, int64_t row, int64_t head, int64_
                                                    load_vector(span->value_exponents + key))));
 }
 
+INLINE void sum_span_entries(const AttentionJob *job, const Span *span, int64_t head, int64_t end,
+                             EntrySums *sums, const int64_t head_size) {
+    int64_t key_word = head * head_size, value_offset = job->key_head_count * head_size;
+    int64_t scale_word = 2 * value_offset + head * (sizeof(HeadScales) / sizeof(uint16_t));
+    int64_t vector_word = scale_word / VECTOR_WORD_COUNT * VECTOR_WORD_COUNT; /* has those scales */
+    WordLanes is_scale = (WordLanes)(get_word_indexes(vector_word - scale_word) <
+                                     (uint16_t)(sizeof(HeadScales) / sizeof(uint16_t)));
+    WordLanes scale_multipliers = get_multipliers(vector_word) & is_scale;
+    WordLanes key_multipliers = get_multipliers(key_word);
+    WordLanes value_multipliers = get_multipliers(key_word + value_offset);
+    EntrySums run = {0};
+    for (uint64_t key = 0; key < (uint64_t)(end - span->start); key++) {
+        const uint16_t *keys = span->keys[key / KEY_GROUP_SIZE] + key % KEY_GROUP_SIZE * span->entry_size;
+        WordLanes scales = *(const WordLanes *)(keys + vector_word - key_word);
+        SumLanes entry_sums = add_word_products((SumLanes){0}, scales, scale_multipliers);
+        entry_sums = add_words(entry_sums, keys, key_multipliers, head_size);
+        append_entry_sums(&run, add_words(entry_sums, keys + value_offset, value_multipliers, head_size));
+    }
+    merge_entry_sums(sums, run, end);
+}
+
+/* Adds the head's keys, values and scales before position end, from the processor's cache. */
+static void sum_span(const AttentionJob *job, const Span *span, int64_t head, int64_t end,
+                     EntrySums *sums) {
+    if (job->head_size == 64) sum_span_entries(job, span, head, end, sums, 64);
+    else if (job->head_size == 128) sum_span_entries(job, span, head, end, sums, 128);
+    else sum_span_entries(job, span, head, end, sums, job->head_size);
+}
+
 #define FOR_EACH_PAIR_SUM(row_count, vector_count)   \
     UNROLL for (int row = 0; row < row_count; row++) \
         UNROLL for (int vector = 0; vector < vector_count; vector++)
@@ -357,7 +386,8 @@ static Step get_step(const AttentionJob *job, const AttentionTask *task, int64_t
                   get_minimum(head_count, task->head_count - offset)};
 }
 
-static void run_integer_task(const AttentionJob *job, const AttentionTask *task, float *scratch) {
+static void run_integer_task(const AttentionJob *job, const AttentionTask *task, float *scratch,
+                             EntrySums *sums) {
     int64_t group_size = job->query_head_count / job->key_head_count;
     int64_t query_count = task->token_count * group_size, row = job->token_rows[task->first_token];
     int64_t first_position = job->token_positions[task->first_token];
@@ -393,6 +423,7 @@ static void run_integer_task(const AttentionJob *job, const AttentionTask *task,
                                         query_count - index * width, &prefetcher);
                 else attend_query(&span, state, positions[index], &prefetcher);
             }
+            if (task->sums_entries) sum_span(job, &span, head, step.end, sums);
         }
     }
     transfer_queries(job, task, &states, true);

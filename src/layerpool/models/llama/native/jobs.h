@@ -81,6 +81,8 @@ typedef struct {
 /* Consecutive tokens of one sequence, and a range of key-value heads. */
 typedef struct {
     int64_t first_token, token_count, first_head, head_count;
+    bool sums_entries; /* no other task reads these heads of the sequence, so this one checks them */
+    uint32_t plain_sum, weighted_sum; /* its result; see entry_checksum.h */
 } AttentionTask;
 
 /* A copy of some key-value heads of one sequence's cache. */
@@ -92,6 +94,8 @@ typedef struct {
 typedef struct {
     float *projections;       /* [token, query heads + key heads + value heads, head_size] */
     uint16_t *cache;          /* [slot, get_entry_size]: key heads, value heads, any scales */
+    uint32_t *checksums;      /* [slot], or NULL */
+    _Atomic bool *is_corrupt; /* set if an entry fails its checksum */
     const float *frequencies; /* [head_size / 2] */
     const int64_t *token_rows, *token_positions;
     const int32_t *block_tables; /* [row, table_width] */
@@ -107,8 +111,9 @@ typedef struct {
 typedef struct {
     int64_t tile_row_count, quantized_tile_row_count, grouped_tile_row_count;
     TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
-        fit_steps;
+        check_block, fit_steps;
     uint64_t (*compute_checksum)(const void *address, int64_t size_bytes);
+    uint32_t (*compute_row_checksum)(const uint16_t *words, int64_t count);
     void (*apply_softmax)(float *scores, int64_t count, float scale);
 } InstructionSet;
 
@@ -147,10 +152,13 @@ static inline int64_t count_state_rows(const AttentionJob *job) {
     return 16 + round_up(job->head_size, 64) * 3 / 2;
 }
 
-static inline uint16_t *get_cache_entry(const AttentionJob *job, int64_t row, int64_t position) {
+static inline int64_t get_cache_slot(const AttentionJob *job, int64_t row, int64_t position) {
     int64_t block = job->block_tables[row * job->table_width + position / BLOCK_TOKEN_COUNT];
-    int64_t slot = block * BLOCK_TOKEN_COUNT + position % BLOCK_TOKEN_COUNT;
-    return job->cache + slot * get_entry_size(job);
+    return block * BLOCK_TOKEN_COUNT + position % BLOCK_TOKEN_COUNT;
+}
+
+static inline uint16_t *get_cache_entry(const AttentionJob *job, int64_t row, int64_t position) {
+    return job->cache + get_cache_slot(job, row, position) * get_entry_size(job);
 }
 
 static inline uint16_t *get_gathered_entry(const AttentionJob *job, int64_t head, int64_t position,

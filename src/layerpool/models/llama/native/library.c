@@ -47,6 +47,10 @@ void run_preemptible_tasks(Context *context, TaskFunction function, const void *
 
 EXPORT int supports_instruction_set(const char *name) { return find_instruction_set(name) != NULL; }
 
+EXPORT const InstructionSet *get_instruction_set(const Context *context) {
+    return context->instruction_set;
+}
+
 EXPORT Context *create_context(const char *instruction_set, int64_t thread_count) {
     Context *context = calloc(1, sizeof(Context));
     if (!context) return NULL;
@@ -63,6 +67,13 @@ EXPORT void destroy_context(Context *context) {
     free(context->workspace.memory);
     free(context->nested_workspace.memory);
     free(context);
+}
+
+/* Needs no context, so any thread may call it. word_count is a multiple of 16. */
+EXPORT void compute_row_checksums(const InstructionSet *instruction_set, const uint16_t *rows,
+                                  uint32_t *checksums, int64_t row_count, int64_t word_count) {
+    for (int64_t row = 0; row < row_count; row++)
+        checksums[row] = instruction_set->compute_row_checksum(rows + row * word_count, word_count);
 }
 
 static Status run_row_job(Context *context, TaskFunction function, RowJob job) {

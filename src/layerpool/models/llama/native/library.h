@@ -12,7 +12,9 @@
 #define EXPORT __attribute__((visibility("default")))
 #endif
 
-typedef enum { STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK, STATUS_CORRUPT_WEIGHTS } Status;
+typedef enum {
+    STATUS_OK, STATUS_OUT_OF_MEMORY, STATUS_INVALID_BLOCK, STATUS_CORRUPT_WEIGHTS, STATUS_CORRUPT_CACHE,
+} Status;
 
 #define RETURN_IF_FAILED(call)                             \
     do {                                                   \
@@ -80,12 +82,13 @@ EXPORT Status normalize_rows(Context *context, const float *input, const float *
 EXPORT Status gate_rows(Context *context, const float *input, float *output, int64_t row_count,
                         int64_t column_count);
 
-/* Applies RoPE to projections in place, writes cache, and computes causal attention. */
+/* Applies RoPE to projections in place, writes cache, and computes causal attention. Unless
+ * checksums is NULL, it writes those of the new entries, and checks every entry that it reads. */
 EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cache,
                             const float *frequencies, const int64_t *token_rows,
                             const int64_t *token_positions, const int32_t *block_tables,
                             float *output, int64_t token_count, int64_t block_count,
                             int64_t table_width, int64_t query_head_count, int64_t key_head_count,
-                            int64_t head_size, int64_t cache_type);
+                            int64_t head_size, int64_t cache_type, uint32_t *checksums);
 
 #endif

@@ -18,5 +18,5 @@
 const InstructionSet INSTRUCTION_SET = {
     TILE_ROW_COUNT, QUANTIZED_TILE_ROW_COUNT, GROUPED_TILE_ROW_COUNT,
     pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
-    fit_steps, compute_checksum, apply_softmax,
+    check_block, fit_steps, compute_checksum, compute_row_checksum, apply_softmax,
 };
