@@ -13,3 +13,4 @@ that it sent, and takes the index and the draft from it, so the two cannot diffe
 **Cost.** One integer in each job.
 
 **Test.** `test_result_of_an_earlier_job_for_the_same_token_is_ignored` in `tests/leader/test_parameters.py`.
+`tests/promises/test_quick_resumes.py` sends the combination to real processes. It did not hit the race in one run on 0.5.0, so it is a search and no proof of the fix.

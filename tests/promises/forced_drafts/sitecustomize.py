@@ -1,10 +1,13 @@
 """Makes a coordinator draft under any load, with its own synthetic model as `--draft-model`.
 
 That model runs without its cost, and a quarter of its tokens are replaced by wrong ones.
+With `LAYERPOOL_TEST_SAMPLER_DELAY_S`, each sampler job takes up to that much longer.
 """
 
+import os
 import random
 import sys
+import time
 
 
 def force_drafts():
@@ -36,5 +39,21 @@ def force_drafts():
     DraftPolicy.update_costs = allow_all_drafts
 
 
+def delay_samplers(max_delay_s):
+    from layerpool.models.sequence_sampler import SequenceSampler
+
+    create_parameters = SequenceSampler.create_parameters
+
+    def create_late_parameters(sampler, token_ids):
+        time.sleep(random.uniform(0, max_delay_s))
+        return create_parameters(sampler, token_ids)
+
+    SequenceSampler.create_parameters = create_late_parameters
+
+
+if "layerpool.coordinator.samplers" in sys.orig_argv and (
+    delay := os.environ.get("LAYERPOOL_TEST_SAMPLER_DELAY_S")
+):
+    delay_samplers(float(delay))
 if {"coordinator", "layerpool.coordinator.drafter"} & set(sys.orig_argv):
     force_drafts()
