@@ -267,3 +267,12 @@ async def test_reader_that_never_reads_is_suspended_then_dropped(start_gateway, 
         while data := await loop.sock_recv(connection, 2**20):
             received += data
     assert 0 < received.count(b"data: ") < 100_000
+
+
+@pytest.mark.parametrize(("seed", "expected_offsets"), [(7, [0, 1, 0, 1]), (None, [0, 1, 2, 3])])
+async def test_prompts_share_seeds_only_if_the_request_has_one(
+    gateway, post, seed, expected_offsets
+):
+    answer = await read_json(post(prompt=["a", "a"], n=2, seed=seed, max_tokens=2))
+    seeds = [stream.request.sampling.seed for stream in gateway.backend.streams]
+    assert sorted(value - answer["seed"] for value in seeds) == sorted(expected_offsets)

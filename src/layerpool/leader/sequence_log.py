@@ -77,7 +77,7 @@ def _create_entries(sequences: Iterable[Sequence], token_counts: dict[int, int])
             index,
             output[index:],
             sequence.prefix,
-            sequence.cached_token_count,
+            sequence.cached_token_count or 0,
             sequence.api_key_id,
         )
         entries.append(entry)

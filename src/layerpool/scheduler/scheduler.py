@@ -366,8 +366,7 @@ class Scheduler:
         output, sequence.last_microbatch_id = sequence.output_token_ids, microbatch_id
         for token_index, token_id in enumerate(token_ids, len(output)):
             output.append(token_id)
-            cached_count = 0 if token_index else sequence.prefix_length
-            sequence.cached_token_count += cached_count
+            cached_count = 0 if token_index else sequence.cached_token_count or 0
             self._runs.append(TokenRun(sequence.request_id, token_index, [token_id], cached_count))
             if sequence.request.is_finished(output, self._manifest.end_token_ids):
                 self.prefixes.publish_blocks(sequence)  # an adopted one may have completed none

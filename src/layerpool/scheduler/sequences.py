@@ -50,7 +50,8 @@ class Sequence:
     # Other sequences' blocks. All lengths above include them. Tentative until it is admitted.
     prefix: Prefix = ()
     prefix_length: int = 0
-    cached_token_count: int = 0  # `prefix_length` when the first token was generated
+    # The least `prefix_length` before its first token: after a preemption it reuses its own blocks.
+    cached_token_count: int | None = None
     adopted_api_key_id: str = ""  # from the previous leader's log
     unpinned_token_count: int = 0  # of a tentative prefix: what no admitted sequence reads yet
     block_hashes: list[bytes] = field(default_factory=list)

@@ -113,6 +113,10 @@ class SequenceTable:
         sequence.enter_state(SequenceState.DECODE_ROUTE)
         sequence.sequence_id, sequence.turn_start_s = self.next_sequence_id, now_s
         self.next_sequence_id += 1
+        if sequence.cached_token_count is None:
+            sequence.cached_token_count = 0 if sequence.output_token_ids else sequence.prefix_length
+        elif not sequence.output_token_ids:
+            sequence.cached_token_count = min(sequence.cached_token_count, sequence.prefix_length)
         self.admitted[sequence.sequence_id] = sequence
         self.queues.prefilling[sequence] = now_s
         self.prefixes.add_sequence(now_s, sequence)
