@@ -31,6 +31,7 @@ class FakeLedgerHost:
     def __init__(self):
         self.service = None
         self.is_lease_valid = True
+        self.expects_errors = False  # otherwise an unexpected one stops the ledger, and the test
         self._gateways = []
         self._task = None
         self._connections = {}  # by gateway
@@ -91,8 +92,11 @@ class FakeLedgerHost:
                 gateway.backend.local_ledger = self.service
                 self._connect_gateways()
                 await self.service.run()
-            except (StoreUnavailableError, LedgerSupersededError):
+            except StoreUnavailableError:
                 pass
+            except LedgerSupersededError as error:
+                if error.__cause__ and not self.expects_errors:
+                    raise
             finally:
                 self.service = gateway.backend.local_ledger = None
                 connections, self._connections = list(self._connections.values()), {}

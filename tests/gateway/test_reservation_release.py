@@ -8,6 +8,7 @@ from aiohttp import web
 
 from layerpool.client import SILENCE_TIMEOUT_S
 from layerpool.gateway.requests.output import Output
+from layerpool.ledger.recovery import record_restoration
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT
 from tests.gateway.events import join_text, read_event, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, wait_until
@@ -375,3 +376,48 @@ async def test_stream_whose_status_was_never_sent_reserves_nothing(
         pending_stream.cancel()
     await asyncio.sleep(2)
     await client.open_stream(first, max_tokens=1)
+
+
+async def test_release_accepts_the_stream_of_a_response(start_gateway, gateways, client):
+    gateway = await start_gateway()
+    gateway.backend.token_limit = 0
+    stream = await client.post_response(gateway, stream=True)
+    await wait_for_grant(gateway, stream)
+    await gateway.stop()
+    await assert_tokens_are_reserved(client, gateways[0])
+    await client.release_stream(gateways[0], stream)
+    assert await client.use_free_tokens(gateways[0]) == DAILY_LIMIT - RESPONSE_PROMPT_TOKEN_COUNT
+
+
+@pytest.mark.parametrize("is_shortage", [False, True])
+async def test_choices_keep_their_reservations_unless_a_resume_would_fail_again(
+    gateway, client, is_shortage
+):
+    stream = await client.open_stream(gateway, n=3)
+    await wait_until(lambda: count_open_streams(gateway) == 3)
+    gateway.backend.streams[1].fail("the cause", is_memory_shortage=is_shortage)
+    assert (await read_event(stream))["error"]["code"] == "generation_failed"
+    await wait_until(lambda: not count_open_streams(gateway))
+    if is_shortage:
+        await assert_tokens_are_reserved(client, gateway)
+    else:
+        assert await client.use_free_tokens(gateway) == MAX_TOKENS
+
+
+@pytest.mark.parametrize("has_stopped", [False, True])
+async def test_restored_store_reserves_nothing_for_its_streams(
+    start_gateway, store, client, has_stopped
+):
+    gateway = await start_gateway()
+    await client.open_stream(gateway)
+    await (gateway.stop() if has_stopped else gateway.kill())
+    await record_restoration(store)
+    gateway = await start_gateway()
+    lost_count = 0 if has_stopped else GRANT_TOKEN_COUNT
+    await client.wait_for_usage(gateway, 1, PROMPT_TOKEN_COUNT, lost_count)
+    stream = await client.open_stream(gateway)
+    await gateway.stop()
+    gateway = await start_gateway()  # only the first ledger releases streams
+    await assert_tokens_are_reserved(client, gateway)
+    await client.release_stream(gateway, stream)
+    assert await client.use_free_tokens(gateway) == MAX_TOKENS - PROMPT_TOKEN_COUNT - lost_count

@@ -68,6 +68,20 @@ async def test_input_tokens_equal_the_usage(start_scripted, api_key):  # noqa: F
             options["previous_response_id"] = response.id
 
 
+async def test_count_generates_no_rest_of_a_previous_response(gateway, session):
+    gateway.backend.token_limit = 0
+    stream = await session.post(f"{gateway.url}/v1/responses", json={"input": "a", "stream": True})
+    await wait_until(lambda: gateway.backend.streams)
+    stream.close()
+    await wait_until(lambda: gateway.backend.streams[0].is_closed)
+    gateway.backend.token_limit = 2000
+    body = {"input": "b", "previous_response_id": stream.headers["X-Request-Id"]}
+    url = f"{gateway.url}/v1/responses/input_tokens"
+    error = (await read_json(session.post(url, json=body), 400))["error"]
+    assert error["param"] == "previous_response_id" and "is unfinished" in error["message"]
+    assert len(gateway.backend.streams) == 1
+
+
 async def test_prompt_beyond_the_context_is_counted(gateway, session):
     result = await read_json(session.post(f"{gateway.url}/tokenize", json={"prompt": "a" * 5000}))
     assert result["count"] == 5000

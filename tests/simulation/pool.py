@@ -109,6 +109,8 @@ class SimulatedPool:
 
     def record_event(self, description):
         self.events.append(f"{self.clock.now_s:8.3f} {description}")
+        if "Traceback (most recent call last)" in description:  # its component has carried on
+            self.clock.fail("unexpected error", description)
 
     def record_restoration(self):
         self.checker.record_restoration()

@@ -93,7 +93,7 @@ async def test_each_old_state_has_its_phase(store):
     assert {k: (x.phase.value, x.token_count, x.reserved_count) for k, x in states.items()} == {
         "cmpl-stop": ("completed", 8, 0),
         "cmpl-lag": ("closed", 10, 0),
-        "cmpl-reserved": ("interrupted", 10, 100),
+        "cmpl-reserved": ("closed", 10, 0),
         "resp_cancelling": ("cancelled", 10, 0),
         "resp_old": ("running", 10, 100),
     }

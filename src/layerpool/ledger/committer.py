@@ -11,7 +11,7 @@ import msgspec
 
 from layerpool.environment import get_random
 from layerpool.errors import LayerpoolError
-from layerpool.ledger.layout import HEAD_KEY, Head
+from layerpool.ledger.layout import CONTENT_PREFIX, HEAD_KEY, Head
 from layerpool.ledger.write_log import WriteLog
 from layerpool.store.interface import Page, Store, StoreUnavailableError
 from layerpool.store.validation import CommitTooLargeError
@@ -77,6 +77,7 @@ class Committer:
     ) -> None:
         """`handle_result` is called after each commit, and after each failed attempt."""
         self.error: str | None = None  # of the last attempt
+        self.oversized_ids: set[str] = set()  # of requests with a value that is stored empty
         self._head_writer = head_writer
         self._log = log
         self._create_head = create_head
@@ -117,8 +118,9 @@ class Committer:
                 if writes:
                     await self._commit_batch(writes)
             except CommitTooLargeError as error:  # an existing etcd has a low limit
-                max_bytes //= 2
-                if transaction_count == 1:
+                if transaction_count > self._log.merge_batch(0)[1]:
+                    max_bytes //= 2
+                elif not self._discard_content(writes, error):
                     await self._report_failure(error)
                 continue
             self.error = None
@@ -127,6 +129,16 @@ class Committer:
                 self._has_work.clear()
             self._handle_result()
             self._wake_waiters()
+
+    def _discard_content(self, writes: Page, error: CommitTooLargeError) -> bool:
+        """Empty the largest of `writes` if it is a request's content, which fails that request."""
+        store_key = max(writes, key=lambda key: len(writes[key] or b""))
+        if not store_key.startswith(CONTENT_PREFIX):
+            return False
+        logger.error("cannot save %s: %s", store_key, error)
+        self._log.clear_value(store_key)
+        self.oversized_ids.add(store_key.removeprefix(CONTENT_PREFIX).partition("/")[0])
+        return True
 
     async def _commit_batch(self, writes: Page) -> None:
         while True:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import operator
+from collections.abc import Collection
 from datetime import UTC, datetime
 
 import msgspec
@@ -36,6 +37,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     model_id: str = ""  # empty if unknown
     uptime_s: float = 0.0  # in which a ledger has run
     serving_s: float = 0.0  # in which the pool could also generate tokens
+    is_restored: bool = False  # from a backup, and its streams may still have reservations
     day_index: int = 0  # to which usage is charged
     clock_day_index: int = 0  # of the pool's wall clock, when it was last read
 
@@ -73,18 +75,33 @@ def list_expiry_keys(request_id: str, state: RequestState) -> list[str]:
     return [f"{get_expiry_prefix(state.is_background)}{int(state.activity_s):012d}/{request_id}"]
 
 
+def get_expiry_range_prefix(store_key: str) -> str:
+    """Return the prefix of the index keys within the same 1,000 s as `store_key`."""
+    return store_key.rpartition("/")[0][:-3]
+
+
 def parse_expiry_key(store_key: str) -> tuple[int, str]:
     """Return the time of the last activity and the request id."""
     activity_s, request_id = store_key.split("/")[-2:]
     return int(activity_s), request_id
 
 
+def get_content_prefix(request_id: str) -> str:
+    return f"{CONTENT_PREFIX}{request_id}/"
+
+
+def count_content_keys(store_keys: Collection[str]) -> tuple[int, int]:
+    """Return the number of record parts and of chunks among one request's content keys."""
+    record_count = sum(store_key.split("/")[-2] == "record" for store_key in store_keys)
+    return record_count, len(store_keys) - record_count
+
+
 def get_record_key(request_id: str, part_index: int) -> str:
-    return f"{CONTENT_PREFIX}{request_id}/record/{part_index}"
+    return f"{get_content_prefix(request_id)}record/{part_index}"
 
 
 def get_chunk_key(request_id: str, chunk_index: int) -> str:
-    return f"{CONTENT_PREFIX}{request_id}/output/{chunk_index}"
+    return f"{get_content_prefix(request_id)}output/{chunk_index}"
 
 
 def list_content_keys(request_id: str, state: RequestState) -> list[str]:

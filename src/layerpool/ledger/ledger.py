@@ -22,6 +22,7 @@ from layerpool.ledger.persistence import RequestWriter
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import RetentionClock
 from layerpool.protocol.ledger import (
+    DAMAGE,
     FINAL_PHASES,
     GRANT_STEP_TOKEN_COUNT,
     GRANT_TOKEN_COUNT,
@@ -248,6 +249,7 @@ class RequestLedger:
         request = self.requests[request_id]
         state = request.state
         is_old = state.activity_s < self.clock.get_expiry_threshold_s(state.is_background)
+        is_old |= state.failure == DAMAGE  # only the expiry index still has its time
         if is_old and state.phase in (*STOPPED_PHASES, *FINAL_PHASES):
             self.delete_request(request)
 

@@ -12,8 +12,11 @@ from layerpool.ledger.accounts import Accounts
 from layerpool.ledger.committer import Committer
 from layerpool.ledger.ledger import RequestLedger
 from layerpool.ledger.reading import list_expired_usage_keys, read_inactive_state, read_usage
+from layerpool.ledger.recovery import create_failed_state
 from layerpool.ledger.write_log import Transaction
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.protocol.ledger import RequestState
+from layerpool.store.damage import log_damage
+from layerpool.store.interface import DamagedValueError, Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
 
 READ_RETRY_DELAY_S = 0.2
@@ -79,21 +82,28 @@ class RequestLoader:
             with contextlib.suppress(StoreUnavailableError):
                 await committer.check_store()
                 for is_background in (False, True):
-                    while await self._expire_page(is_background):
-                        await committer.wait_for_commit()
+                    await self._expire_requests(is_background, committer)
                 day_index = self._ledger.accounts.day_index
                 log.append_deletes(await list_expired_usage_keys(self._store, day_index))
                 # An idle ledger also stores its clocks, or each restart would turn them back.
                 log.append_transaction(Transaction({layout.HEAD_KEY: b""}))
                 await committer.wait_for_commit()
 
-    async def _expire_page(self, is_background: bool) -> bool:
-        """Return whether any request has expired."""
-        ledger = self._ledger
+    async def _expire_requests(self, is_background: bool, committer: Committer) -> None:
+        """etcd counts all keys of a prefix for each page, so most pages read one time range."""
         prefix = layout.get_expiry_prefix(is_background)
+        while expired_keys := await self._expire_page(prefix, is_background):
+            range_prefix = layout.get_expiry_range_prefix(expired_keys[-1])
+            await committer.wait_for_commit()
+            while await self._expire_page(range_prefix, is_background):
+                await committer.wait_for_commit()
+
+    async def _expire_page(self, prefix: str, is_background: bool) -> list[str]:
+        """Return the index keys of the requests that have expired."""
+        ledger = self._ledger
         threshold_s = ledger.clock.get_expiry_threshold_s(is_background)
         expired_ids: dict[str, str] = {}  # by index key
-        for store_key in await self._store.get_prefix(prefix, EXPIRY_PAGE_KEY_COUNT):
+        for store_key in await self._store.list_revisions(prefix, EXPIRY_PAGE_KEY_COUNT):
             activity_s, request_id = layout.parse_expiry_key(store_key)
             if activity_s + 1 <= threshold_s:  # the key has whole seconds
                 expired_ids[store_key] = request_id
@@ -102,13 +112,22 @@ class RequestLoader:
             if request_id in ledger.requests:
                 ledger.expire_request(request_id)
         ledger.writer.log.append_deletes(list(expired_ids))
-        return bool(expired_ids)
+        return list(expired_ids)
 
     def _start_load(self, request_id: str) -> _Load:
         if request_id not in self._loads:
             self._loads[request_id] = _Load()
             self._tasks.start_task(self._load_request(request_id))
         return self._loads[request_id]
+
+    async def _read_state(self, request_id: str) -> RequestState | None:
+        try:
+            state = await read_inactive_state(self._store, request_id)
+        except DamagedValueError:
+            log_damage(layout.INACTIVE_PREFIX + request_id)
+            return await create_failed_state(self._store, request_id)
+        await load_days(self._store, self._ledger.accounts, state.daily_charges if state else ())
+        return state
 
     async def _load_request(self, request_id: str) -> None:
         """Read an inactive request from the store, then run its callbacks.
@@ -118,9 +137,7 @@ class RequestLoader:
         load = self._loads[request_id]
         while load.callbacks or load.waiters:
             try:
-                state = await read_inactive_state(self._store, request_id)
-                if state is not None:
-                    await load_days(self._store, self._ledger.accounts, state.daily_charges)
+                state = await self._read_state(request_id)
             except StoreUnavailableError as error:
                 for waiter in load.take_waiters():
                     waiter.set_exception(error)

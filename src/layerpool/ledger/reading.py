@@ -6,7 +6,8 @@ import asyncio
 
 from layerpool.ledger import layout
 from layerpool.protocol.ledger import Chunk, RequestState, Usage
-from layerpool.store.interface import Store
+from layerpool.store.damage import log_damage, read_intact_entries
+from layerpool.store.interface import DamagedValueError, Store
 
 RETAINED_DAY_COUNT = 92
 RETENTION_MARGIN_DAY_COUNT = 8  # for days that only a wrong clock has written
@@ -14,20 +15,15 @@ MAX_SCAN_DAY_COUNT = 366
 MAX_EXPIRED_KEY_COUNT = 1024
 
 
-async def read_day_index(store: Store, clock_day_index: int) -> int:
-    """Return the ledger's day, given that of the pool's wall clock."""
-    entry = await store.get(layout.HEAD_KEY)
-    head = layout.decode_head(entry.value) if entry else layout.Head()
-    return head.follow_clock(clock_day_index).day_index
-
-
-async def read_active_states(store: Store) -> dict[str, RequestState]:
-    """Return the states by request id, in the order of their admission."""
+async def read_active_states(store: Store) -> tuple[dict[str, RequestState], list[str]]:
+    """Return the states by request id in the order of their admission, and the damaged ids."""
+    entries, damaged_keys = await read_intact_entries(store, layout.ACTIVE_PREFIX)
     states = {
         key.removeprefix(layout.ACTIVE_PREFIX): layout.decode_state(entry.value)
-        for key, entry in (await store.get_prefix(layout.ACTIVE_PREFIX)).items()
+        for key, entry in entries.items()
     }
-    return dict(sorted(states.items(), key=lambda item: item[1].admitted_s))
+    damaged_ids = [key.removeprefix(layout.ACTIVE_PREFIX) for key in damaged_keys]
+    return dict(sorted(states.items(), key=lambda item: item[1].admitted_s)), damaged_ids
 
 
 async def read_inactive_state(store: Store, request_id: str) -> RequestState | None:
@@ -51,11 +47,14 @@ async def read_chunks(store: Store, request_id: str, indexes: range) -> list[Chu
 
 
 async def read_usage(store: Store, day_index: int | None = None) -> dict[str, Usage]:
-    """Return the usage by key id on one day, or in total if `day_index` is None."""
+    """Return the usage by key id on one day, or in total if `day_index` is None.
+
+    A damaged count is omitted, so it restarts at 0.
+    """
     prefix = layout.TOTAL_USAGE_PREFIX
     if day_index is not None:
         prefix = layout.get_daily_usage_prefix(day_index)
-    entries = await store.get_prefix(prefix)
+    entries, _ = await read_intact_entries(store, prefix)
     return {
         key.removeprefix(prefix): layout.decode_usage(entry.value) for key, entry in entries.items()
     }
@@ -67,19 +66,30 @@ async def list_expired_usage_keys(store: Store, today_index: int) -> list[str]:
     Days without usage do not count, so a wall clock that jumps ahead expires nothing.
     """
     retained_count = RETAINED_DAY_COUNT + RETENTION_MARGIN_DAY_COUNT
-    oldest_keys = await store.get_prefix(layout.DAILY_USAGE_PREFIX, MAX_EXPIRED_KEY_COUNT)
+    oldest_keys = await store.list_revisions(layout.DAILY_USAGE_PREFIX, MAX_EXPIRED_KEY_COUNT)
     cutoff = layout.get_daily_usage_prefix(today_index - retained_count)
     if min(oldest_keys, default=cutoff) >= cutoff:
         return []
     day_count = 0
     for day_index in range(today_index - 1, today_index - MAX_SCAN_DAY_COUNT, -1):
         cutoff = layout.get_daily_usage_prefix(day_index)
-        day_count += len(await store.get_prefix(cutoff, 1))
+        day_count += len(await store.list_revisions(cutoff, 1))
         if day_count == retained_count:
             return [key for key in oldest_keys if key < cutoff]
     return []
 
 
 async def _read_values(store: Store, keys: list[str]) -> list[bytes] | None:
-    entries = await asyncio.gather(*map(store.get, keys))
-    return [entry.value for entry in entries if entry] if all(entries) else None
+    values = await asyncio.gather(*(_read_content(store, key) for key in keys))
+    return list(filter(None, values)) if all(values) else None
+
+
+async def _read_content(store: Store, key: str) -> bytes | None:
+    try:
+        entry = await store.get(key)
+    except DamagedValueError:
+        log_damage(key)
+        raise
+    if entry and not entry.value:
+        raise DamagedValueError(f"{key} was too large for the store")
+    return entry.value if entry else None

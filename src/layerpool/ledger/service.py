@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
+import logging
 from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
@@ -17,15 +18,17 @@ from layerpool.environment import get_time_s
 from layerpool.ledger import layout
 from layerpool.ledger.accounts import Accounts, KeyLimits
 from layerpool.ledger.client import LedgerClient
-from layerpool.ledger.committer import Committer, HeadWriter
+from layerpool.ledger.committer import Committer, HeadWriter, LedgerSupersededError
 from layerpool.ledger.ledger import RequestLedger
 from layerpool.ledger.loader import RequestLoader, load_days
 from layerpool.ledger.reading import read_active_states, read_usage
+from layerpool.ledger.recovery import create_failed_state, read_head
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import Retention, RetentionClock
 from layerpool.ledger.shared_call import SharedCall
 from layerpool.ledger.write_log import Transaction
 from layerpool.protocol.ledger import (
+    DAMAGE,
     Access,
     Admit,
     ChargeGrants,
@@ -53,8 +56,13 @@ MAX_CONCURRENT_UPLOAD_COUNT = 4  # their parts fill one commit
 MAX_UNSTORED_ADMISSION_COUNT = 128
 """They fill about two commits. Others wait without a write, so retries cannot grow the log."""
 MAX_ORDERED_WAIT_S = 1.0  # an admission that has waited longer yields its slot to newer ones
+LOAD_GROUP_REQUEST_COUNT = 128
+RELOAD_DELAY_S = 0.5  # after an unexpected error
 
 _NOT_FOUND = Failure("request_not_found", "")
+_TOO_LARGE = Failure("request_too_large", "the request exceeds the state store's limit for a write")
+
+logger = logging.getLogger(__name__)
 
 
 class KeyDirectory(Protocol):
@@ -105,12 +113,11 @@ async def open_ledger(
 
     Raises `StoreUnavailableError` or `LedgerSupersededError`.
     """
-    entry = await store.get(layout.HEAD_KEY)
-    head = layout.decode_head(entry.value) if entry else layout.Head()
-    head_writer = HeadWriter(store, claim, entry.revision if entry else 0, pool.record_store_change)
+    head, revision = await read_head(store)
+    head_writer = HeadWriter(store, claim, revision, pool.record_store_change)
     head = head.follow_clock(pool.get_day_index())
     await head_writer.commit_writes(head, {})
-    states, totals, _ = await asyncio.gather(
+    (states, damaged_ids), totals, _ = await asyncio.gather(
         read_active_states(store), read_usage(store), keys.refresh_keys()
     )
     accounts = Accounts(keys.get_limits, totals)
@@ -120,10 +127,18 @@ async def open_ledger(
     ledger = RequestLedger(accounts, RetentionClock(retention, head))
     for request_id, state in states.items():
         ledger.add_request(request_id, state)
+    for request_id in damaged_ids:
+        state = await create_failed_state(store, request_id)
+        ledger.add_request(request_id, msgspec.structs.replace(state, phase=RequestPhase.WAITING))
+        ledger.fail_request(ledger.requests[request_id], DAMAGE)
     if head.model_id not in ("", model_id):
         ledger.end_model_requests()
-    head = msgspec.structs.replace(head, model_id=model_id)
-    return LedgerService(store, ledger, head_writer, is_lease_valid, keys, pool, head)
+    for request in list(ledger.requests.values()) if head.is_restored else ():
+        if not request.state.is_background:
+            ledger.release_request(request)
+    service = LedgerService(store, ledger, head_writer, is_lease_valid, keys, pool, head)
+    service.schedule_head_change(model_id)
+    return service
 
 
 def _get_visible_state(request: Request) -> RequestState | Failure:
@@ -164,15 +179,37 @@ class LedgerService:
         self.stopped = asyncio.Event()
 
     async def run(self) -> None:
-        """Serve until cancelled, or raise `LedgerSupersededError`."""
+        """Serve until cancelled, or raise `LedgerSupersededError`.
+
+        After an unexpected error its memory may be inconsistent, so the next ledger reloads it.
+        """
         self._tasks.start_task(self._committer.commit_forever())
         self._tasks.start_task(self._loader.expire_forever(self._committer))
         self._tasks.start_task(self._follow_day())
         self._tasks.start_task(self._run_ticks())
         try:
             await self._tasks.supervise_tasks()
+        except LedgerSupersededError:
+            raise
+        except Exception as error:
+            logger.exception("the request ledger has failed, and loads its state again")
+            self._sessions.clear()
+            self.stopped.set()
+            await asyncio.sleep(RELOAD_DELAY_S)
+            raise LedgerSupersededError("the request ledger has failed") from error
         finally:
             self.stopped.set()
+
+    def schedule_head_change(self, model_id: str) -> None:
+        """Until the store has the writes of `open_ledger`, a next ledger must repeat them."""
+
+        def change_head() -> None:
+            self._head = msgspec.structs.replace(self._head, model_id=model_id, is_restored=False)
+
+        if log := self.ledger.writer.log:
+            log.append_transaction(Transaction(handle_commit=change_head))
+        else:
+            change_head()
 
     # For the batches, which this coordinator runs too. No call returns after `stopped`.
 
@@ -220,7 +257,7 @@ class LedgerService:
                 client.handle_message(message)
 
         def send_to_gateway(message: Message) -> None:
-            loop.call_soon(deliver_message, message)
+            loop.call_soon(self._run_callback, partial(deliver_message, message))
 
         def send_to_ledger(message: Message) -> None:
             loop.call_soon(self.handle_message, session, message)
@@ -248,6 +285,17 @@ class LedgerService:
                 task.cancel()
 
     def handle_message(self, session: GatewaySession, message: Message) -> None:
+        self._run_callback(partial(self._apply_message, session, message))
+
+    def _run_callback(self, callback: Callable[[], None]) -> None:
+        """Give an error in `callback` the effect of one in a task, whoever has called it."""
+        try:
+            callback()
+        except Exception as error:
+            self._sessions.clear()
+            self._tasks.report_error(error)
+
+    def _apply_message(self, session: GatewaySession, message: Message) -> None:
         if not self._is_open(session):
             return
         if isinstance(message, Reports):
@@ -276,7 +324,7 @@ class LedgerService:
             self.ledger.apply_report(session.gateway_id, report)
             if not self._is_output_scheduled:
                 self._is_output_scheduled = True
-                asyncio.get_running_loop().call_soon(self._process_output)
+                asyncio.get_running_loop().call_soon(self._run_callback, self._process_output)
 
     def _process_output(self) -> None:
         """Send the ledger's updates, and commit its writes."""
@@ -319,7 +367,8 @@ class LedgerService:
             start_s = get_time_s()
             await asyncio.sleep(TICK_INTERVAL_S)
             elapsed_s = min(get_time_s() - start_s, MAX_TICK_S)
-            self.ledger.handle_tick(elapsed_s, self._pool.is_serving())
+            is_serving = self._pool.is_serving() and self._committer.error is None
+            self.ledger.handle_tick(elapsed_s, is_serving)
             self._process_output()
             for session in self._sessions.values():
                 self._send_messages(session)
@@ -395,7 +444,11 @@ class LedgerService:
         self.ledger.admit_request(session.gateway_id, admit, record_parts)
         self._admission_positions.append(self.ledger.writer.log.appended_count)
         await self._committer.wait_for_commit()
-        return None
+        if self._committer.oversized_ids.isdisjoint(request_ids):
+            return None
+        for request_id in request_ids:
+            self.ledger.abandon_request(request_id)
+        return _TOO_LARGE
 
     async def _wait_for_admission_slot(self) -> None:
         """Wait while too many admissions are uncommitted.
@@ -477,10 +530,12 @@ class LedgerService:
         return request.stored_state if access.action == "delete" else _get_visible_state(request)
 
     async def _charge_grants(self, granted_counts: dict[str, int]) -> None:
-        for request_id, granted_count in granted_counts.items():
-            await self._loader.load_requests([request_id])
-            if request := self.ledger.requests.get(request_id):
-                self.ledger.charge_unstored_grant(request, granted_count)
+        request_ids = iter(granted_counts)
+        while group := list(itertools.islice(request_ids, LOAD_GROUP_REQUEST_COUNT)):
+            await self._loader.load_requests(group)
+            for request_id in group:
+                if request := self.ledger.requests.get(request_id):
+                    self.ledger.charge_unstored_grant(request, granted_counts[request_id])
         await self._committer.wait_for_commit()
 
     async def _synchronize_state(self) -> None:

@@ -57,6 +57,12 @@ class WriteLog:
             transaction_count += 1
         return writes, transaction_count
 
+    def clear_value(self, store_key: str) -> None:
+        """Make the oldest write of `store_key` store an empty value."""
+        next(item for item in self._transactions if store_key in item.writes).writes[store_key] = (
+            b""
+        )
+
     def confirm_batch(self, transaction_count: int) -> None:
         """Call this once the store has the result of `merge_batch`."""
         for _ in range(transaction_count):

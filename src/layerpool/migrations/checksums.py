@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from layerpool.migrations.schema import MAX_STEP_OPERATION_COUNT, StepContext
+from layerpool.store.damage import read_intact_entries
 
 # None of these has a lease. All other values expire, or are rewritten in use.
 PERMANENT_PREFIXES = (
@@ -24,7 +25,7 @@ async def rewrite_permanent_values(context: StepContext) -> None:
 
 async def _try_rewrite_values(context: StepContext, prefix: str) -> bool:
     """Return False after a conflict. A value that is newer than the schema version is done."""
-    entries = await context.store.get_prefix(prefix)
+    entries, _ = await read_intact_entries(context.store, prefix)
     keys = [key for key, entry in entries.items() if entry.revision < context.revision]
     for start in range(0, len(keys), MAX_STEP_OPERATION_COUNT):
         batch = keys[start : start + MAX_STEP_OPERATION_COUNT]

@@ -20,6 +20,7 @@ from msgspec.structs import asdict, replace
 from layerpool.ledger import layout
 from layerpool.migrations.requests import LOST_GRANT_NAME
 from layerpool.protocol.ledger import FINAL_PHASES, RequestState, Usage
+from layerpool.store.damage import read_intact_entry
 from layerpool.store.interface import Entry, Store
 from layerpool.store.validation import MAX_OPERATION_COUNT
 
@@ -119,7 +120,7 @@ async def _try_charge_requests(
 ) -> bool:
     prefixes = (layout.ACTIVE_PREFIX, layout.INACTIVE_PREFIX)
     state_keys = [(prefix + request_id, request_id) for request_id in totals for prefix in prefixes]
-    entries = await asyncio.gather(*(store.get(key) for key, _ in state_keys))
+    entries = await asyncio.gather(*(read_intact_entry(store, key) for key, _ in state_keys))
     puts: dict[str, bytes] = {}
     increments: dict[str, Counter[str]] = defaultdict(Counter)  # by store key
     for (state_key, request_id), entry in zip(state_keys, entries, strict=True):
@@ -132,7 +133,7 @@ async def _try_charge_requests(
                 puts[state_key] = msgspec.msgpack.encode(state)
                 for prefix in (layout.TOTAL_USAGE_PREFIX, layout.get_daily_usage_prefix(day_index)):
                     increments[prefix + state.key_id] += day_increments
-    entries = await asyncio.gather(*map(store.get, increments))
+    entries = await asyncio.gather(*(read_intact_entry(store, key) for key in increments))
     for (key, counts), entry in zip(increments.items(), entries, strict=True):
         counts.update(asdict(layout.decode_usage(entry.value) if entry else Usage()))
         puts[key] = layout.encode_usage(Usage(**counts))

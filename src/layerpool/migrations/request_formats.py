@@ -20,7 +20,6 @@ REQUEST_USAGE_PREFIX = "requests/usage/"
 CANCELLATION_PREFIX = "requests/cancelled/"  # for a stream, the marker of its release
 RECENT_TOKENS_PREFIX = "requests/recent/v1/"
 MODEL_CHANGE_KEY = "requests/model-changed"
-RESERVATION_PREFIX = "token-reservations/v2/"
 
 
 class TokenRun(msgspec.Struct, frozen=True, kw_only=True):

@@ -23,7 +23,8 @@ from layerpool.migrations.policy import POLICY_KEY
 from layerpool.migrations.request_formats import RequestUsage, TokenRun
 from layerpool.migrations.schema import MAX_STEP_OPERATION_COUNT, StepContext
 from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, Chunk, RequestPhase, RequestState, Usage
-from layerpool.store.interface import Entry, Store
+from layerpool.store.damage import read_intact_entries
+from layerpool.store.interface import DamagedValueError, Entry, Store
 from layerpool.transport.tasks import run_concurrently
 
 CONCURRENT_REQUEST_COUNT = 8
@@ -43,6 +44,8 @@ _OBSOLETE_PREFIXES = (
     "token-reservations/",
     "usage-claim/v1",
 )
+# A value of the earliest releases has no checksum, so only its decoding fails.
+_CORRUPTION_ERRORS = (DamagedValueError, msgspec.DecodeError, UnicodeDecodeError, KeyError)
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +53,6 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _SharedValues:
     recent_runs: dict[str, list[TokenRun]]  # by request id
-    reserved_ids: set[str]
     cancelled_ids: set[str]
     tokenizer_digest: str  # of the records of 0.1.0 and 0.2.0, which have none
 
@@ -59,52 +61,56 @@ async def convert_requests(context: StepContext) -> None:
     shared = await _read_shared_values(context.store)
     for id_prefix in formats.REQUEST_ID_PREFIXES:
         prefix = formats.RECORD_PREFIX + id_prefix
-        if await context.store.get_prefix(prefix, 1):
+        if await context.store.list_revisions(prefix, 1):
             logger.info("converting the stored requests %s*", id_prefix)
-        while entries := await context.store.get_prefix(prefix, CONCURRENT_REQUEST_COUNT):
+        while revisions := await context.store.list_revisions(prefix, CONCURRENT_REQUEST_COUNT):
             await run_concurrently(
-                *(_move_request(context, shared, *item) for item in entries.items())
+                *(_move_request(context, shared, *item) for item in revisions.items())
             )
 
 
 async def delete_obsolete_keys(context: StepContext) -> None:
     for prefix in _OBSOLETE_PREFIXES:
-        while entries := await context.store.get_prefix(prefix, MAX_STEP_OPERATION_COUNT):
-            await context.commit(deletes=list(entries))
+        while revisions := await context.store.list_revisions(prefix, MAX_STEP_OPERATION_COUNT):
+            await context.commit(deletes=list(revisions))
 
 
 async def _read_shared_values(store: Store) -> _SharedValues:
     recent_runs = defaultdict(list)
-    for entry in (await store.get_prefix(formats.RECENT_TOKENS_PREFIX)).values():
-        for request_id, run in formats.decode_recent_runs(entry.value).items():
-            recent_runs[request_id].append(run)
-    reservations = (await store.get_prefix(formats.RESERVATION_PREFIX)).values()
-    cancellations = await store.get_prefix(formats.CANCELLATION_PREFIX)
+    for key, entry in (await read_intact_entries(store, formats.RECENT_TOKENS_PREFIX))[0].items():
+        try:
+            for request_id, run in formats.decode_recent_runs(entry.value).items():
+                recent_runs[request_id].append(run)
+        except _CORRUPTION_ERRORS as error:
+            logger.error("%s is corrupt, so its tokens are computed again: %r", key, error)
+    cancellations = await store.list_revisions(formats.CANCELLATION_PREFIX)
     policy = msgspec.json.decode((await store.get(POLICY_KEY) or Entry(b"{}", 0)).value)
     has_changed_model = policy.get("previous_models") or await store.get(formats.MODEL_CHANGE_KEY)
     return _SharedValues(
         dict(recent_runs),
-        {request_id for entry in reservations for request_id in msgspec.json.decode(entry.value)},
         {key.removeprefix(formats.CANCELLATION_PREFIX) for key in cancellations},
         UNKNOWN_TOKENIZER_DIGEST if has_changed_model else policy.get("tokenizer_digest", ""),
     )
 
 
 async def _move_request(
-    context: StepContext, shared: _SharedValues, record_key: str, record_entry: Entry
+    context: StepContext, shared: _SharedValues, record_key: str, revision: int
 ) -> None:
     request_id = record_key.removeprefix(formats.RECORD_PREFIX)
     prefixes = (*_OUTPUT_PREFIXES, formats.REQUEST_USAGE_PREFIX)
     old_keys = [prefix + request_id for prefix in prefixes]
-    entries = await asyncio.gather(*map(context.store.get, old_keys))
-    values = {prefix: entry.value for prefix, entry in zip(prefixes, entries, strict=True) if entry}
     try:
-        puts = _convert_request(record_entry.value, values, shared)
-    except (msgspec.DecodeError, UnicodeDecodeError, KeyError) as error:  # it had no checksum
+        record, *entries = await asyncio.gather(*map(context.store.get, [record_key, *old_keys]))
+        if record is None:  # another coordinator has moved it
+            return
+        pairs = zip(prefixes, entries, strict=True)
+        values = {prefix: entry.value for prefix, entry in pairs if entry}
+        puts = _convert_request(record.value, values, shared)
+    except _CORRUPTION_ERRORS as error:
         logger.error("request %s is corrupt, and cannot be resumed: %r", request_id, error)
         puts = {}
     *batches, last_batch = _split_puts(puts)
-    condition = {record_key: record_entry.revision}
+    condition = {record_key: revision}
     for batch in batches:
         if not await context.commit(batch, (), condition):
             return
@@ -154,16 +160,15 @@ def _convert_request(
     elif usage.has_ended and 0 < charged_count <= token_count:
         # A checkpoint can extend beyond a stop string.
         phase, token_count = RequestPhase.COMPLETED, charged_count
-    elif request_id in shared.reserved_ids:
-        phase = RequestPhase.INTERRUPTED
-    else:  # if its tokens are complete, the next resume reports that
+    else:
+        # Those releases let new requests use a stopped stream's tokens, so none keeps them here.
+        # If its tokens are complete, the next resume reports that.
         phase = RequestPhase.CLOSED
 
     puts = layout.split_record(request_id, msgspec.msgpack.encode(record))
     record_part_count = len(puts)
     for index, chunk in enumerate(_split_output(output, token_count)):
         puts[layout.get_chunk_key(request_id, index)] = msgspec.msgpack.encode(chunk)
-    has_reservation = phase in (RequestPhase.RUNNING, RequestPhase.INTERRUPTED)
     state = RequestState(
         format_version=1,
         key_id=record.request.api_key_id,
@@ -173,7 +178,7 @@ def _convert_request(
         is_background=record.is_background,
         is_id_sent=True,
         prompt_usage=prompt_usage,
-        reserved_count=record.request.max_tokens if has_reservation else 0,
+        reserved_count=record.request.max_tokens if phase is RequestPhase.RUNNING else 0,
         lost_grants={LOST_GRANT_NAME: charged_count} if charged_count > token_count else {},
         token_count=token_count,
         initial_sent_count=sent_count if phase is RequestPhase.RUNNING else 0,

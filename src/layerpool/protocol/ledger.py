@@ -58,6 +58,9 @@ class Failure(msgspec.Struct, frozen=True, array_like=True):
     message: str
 
 
+DAMAGE = Failure("request_damaged", "a stored value of this request is damaged; send it again")
+
+
 class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One choice of a request, as the ledger stores it. All counts are of output tokens."""
 

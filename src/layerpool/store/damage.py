@@ -35,6 +35,15 @@ async def read_intact_entries(
     return entries, damaged_keys
 
 
+async def read_intact_entry(store: Store, key: str) -> Entry | None:
+    """Return None for a damaged value too."""
+    try:
+        return await store.get(key)
+    except DamagedValueError:
+        log_damage(key)
+        return None
+
+
 @functools.cache
 def log_damage(store_key: str) -> None:
     """Log each key once."""

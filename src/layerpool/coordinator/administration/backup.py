@@ -54,6 +54,7 @@ from layerpool.desktop.disk import DiskError, check_directory
 from layerpool.desktop.mounts import check_mounts
 from layerpool.desktop.operating_system import lock_data_directory
 from layerpool.errors import LayerpoolError
+from layerpool.ledger.recovery import record_restoration
 from layerpool.security.authority import PoolAuthority, create_pool_authority
 from layerpool.security.enrollment import GetAuthorityCertificate
 from layerpool.security.files import decode_document, sync_directory, write_private_file
@@ -240,6 +241,7 @@ async def restore_backup(
                     RESTORE_KEY: secrets.token_hex(8).encode(),
                 }
                 await store.commit(puts, [AUTHORITY_KEY])
+                await record_restoration(store)
                 await store.checkpoint_wal()
         except (LayerpoolError, OSError) as error:
             delete_database(staged_path)

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine
+from typing import Any
 
 from aiohttp import web
 
@@ -29,6 +30,8 @@ from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
 from layerpool.protocol.ledger import RequestPhase
+
+_Wait = Callable[[web.Request, Coroutine[Any, Any, ResponseBuilder]], Awaitable[ResponseBuilder]]
 
 _ECHOED_DEFAULTS: JsonObject = {
     "instructions": None,
@@ -154,7 +157,9 @@ class ResponsesApi:
     async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
         fields = await read_json_object(request)
         body = parse_body(fields, ResponseBody, self._model_name)
-        history = await self._load_history(request, body.previous_response_id, body.stream)
+        # The status of a stream confirms that its request is saved, so it cannot come early.
+        wait = wait_with_interim_responses if body.stream else wait_with_whitespace
+        history = await self._load_history(request, body.previous_response_id, wait)
         [generation] = await self._admissions.admit_request(
             "response", body, request[API_KEY], history, select_echoed_fields(fields)
         )
@@ -164,15 +169,17 @@ class ResponsesApi:
     async def _count_input_tokens(self, request: web.Request) -> web.StreamResponse:
         async with reserve_body(request):
             body = parse_body(await read_json_object(request), ResponseBody, self._model_name)
-            # Interim responses leave the status open, as a stream needs.
-            history = await self._load_history(request, body.previous_response_id, is_streamed=True)
+            history = await self._load_history(request, body.previous_response_id, None)
             count = await self._admissions.count_input_tokens(body, request[API_KEY], history)
         return create_json_response({"object": "response.input_tokens", "input_tokens": count})
 
     async def _load_history(
-        self, request: web.Request, response_id: str | None, is_streamed: bool
+        self, request: web.Request, response_id: str | None, wait: _Wait | None
     ) -> list[JsonObject]:
-        """Return the conversation of a response, including its answer."""
+        """Return the conversation of a response, including its answer.
+
+        `wait` awaits the computation of an unfinished answer. Without it, nothing is computed.
+        """
         if response_id is None:
             return []
         name, code = "previous_response_id", "previous_response_not_found"
@@ -190,13 +197,16 @@ class ResponsesApi:
                 raise ParameterError(name, f"{response_id} has failed")
             if record.is_background and not generation.has_ended:
                 raise ParameterError(name, f"{response_id} is still in progress")
-            is_delayed = not (generation.has_ended or generation.output.is_complete)
-            if is_delayed:  # a refused request must not compute the rest
+            if generation.has_ended or generation.output.is_complete:
+                builder = await _read_output(generation)
+            elif wait is None:
+                problem = (
+                    f"{response_id} is unfinished; retrieve it first, which generates its rest"
+                )
+                raise ParameterError(name, problem)
+            else:  # a refused request must not compute the rest
                 await self._admissions.check_admission(request[API_KEY])
-            output = _read_output(generation)
-            # The status of a stream confirms that its request is saved, so it cannot come early.
-            wait = wait_with_interim_responses if is_streamed else wait_with_whitespace
-            builder = await (wait(request, output) if is_delayed else output)
+                builder = await wait(request, _read_output(generation))
         messages = decode_exact_json(record.response_details.messages)
         return [
             *messages,

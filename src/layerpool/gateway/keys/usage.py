@@ -10,7 +10,8 @@ from msgspec.structs import asdict
 from layerpool.gateway.backend import PoolBackend
 from layerpool.ledger.accounts import count_limited_tokens
 from layerpool.ledger.layout import format_day
-from layerpool.ledger.reading import read_day_index, read_usage
+from layerpool.ledger.reading import read_usage
+from layerpool.ledger.recovery import read_day_index
 from layerpool.protocol.ledger import Synchronize, Usage
 from layerpool.store.interface import Store, StoreUnavailableError
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import logging
+
 from layerpool.environment import get_unix_time_s
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.requests.records import RequestRecord
@@ -17,7 +19,11 @@ _STATUS_BY_CODE = {
     "pool_overloaded": 429,
     "invalid_api_key": 401,
     "model_changed": 410,
+    "request_damaged": 410,
+    "request_too_large": 400,
 }
+
+logger = logging.getLogger(__name__)
 
 
 class RequestNotFoundError(ApiError):
@@ -33,6 +39,14 @@ class OutdatedRequestError(ApiError):
             f"{record.model_name!r} ({record.model_digest}), which this pool no longer serves"
         )
         super().__init__(410, "model_changed", message)
+
+
+def convert_exception(request_id: str, error: Exception) -> ApiError:
+    """Return the error of a request whose task has raised `error`, and log an unexpected one."""
+    if isinstance(error, ApiError):
+        return error
+    logger.error("request %s has failed", request_id, exc_info=error)
+    return ApiError(503, "generation_failed", f"{request_id} has failed with {error!r}")
 
 
 def convert_failure(failure: Failure) -> ApiError:

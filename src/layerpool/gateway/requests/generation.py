@@ -19,12 +19,17 @@ from layerpool.gateway.keys.loop_share import LoopShares
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.answer_parser import CallClassifier
 from layerpool.gateway.request_log import Attempt, RequestLog
-from layerpool.gateway.requests.errors import RequestNotFoundError, convert_failure
+from layerpool.gateway.requests.errors import (
+    RequestNotFoundError,
+    convert_exception,
+    convert_failure,
+)
 from layerpool.gateway.requests.output import Output
 from layerpool.gateway.requests.records import RequestRecord
 from layerpool.ledger.reading import read_chunks
 from layerpool.models.interface import Model
 from layerpool.protocol.ledger import (
+    DAMAGE,
     FINAL_PHASES,
     GRANT_STEP_TOKEN_COUNT,
     GRANT_TOKEN_COUNT,
@@ -36,7 +41,7 @@ from layerpool.protocol.ledger import (
     RequestState,
     RequestUpdate,
 )
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import DamagedValueError, Store, StoreUnavailableError
 
 STORE_RETRY_DELAY_S = 0.5
 MEMORY_RETRY_DELAY_S = 10.0  # of a background request that the present workers cannot hold
@@ -94,6 +99,7 @@ class Generation:
         self._loaded_chunk_count = 0
         self._urgency = Urgency.PERIODIC  # of new tokens
         self._failure: Failure | None = None
+        self._is_interruption = False  # of `error`
         self._cached_token_count: int | None = None  # if this gateway got the first token
         self._pipeline_id: int | None = None
         self._stream: TokenStream | None = None
@@ -134,6 +140,11 @@ class Generation:
         is_finished = self.phase in FINAL_PHASES and self.status != "abandoned"
         needs_report = self.is_unconfirmed and not is_finished
         return bool(self.reader_count) or self.status == "running" or needs_report
+
+    @property
+    def is_interrupted(self) -> bool:
+        """Whether the pool has ended its readers with an error that a later resume can avoid."""
+        return self.error is not None and self._is_interruption
 
     @property
     def is_awaited(self) -> bool:
@@ -205,14 +216,14 @@ class Generation:
         """End all readers with `error`, and stop an interactive request, which stays resumable."""
         if self.status == "running" and not self._is_background:
             self._context.metrics.record_stream_error(error.code)
-        self.error = error
+        self.error, self._is_interruption = error, is_interrupted
         self.stop_computation(is_interrupted)
         self._wake_readers()
 
-    def fail_computation(self, error: ApiError) -> None:
+    def fail_computation(self, error: ApiError, is_interrupted: bool = False) -> None:
         """End a background request for good, and an interactive one until its next resume."""
         if not self._is_background:
-            self.end_readers(error)
+            self.end_readers(error, is_interrupted)
         elif self.status == "running":
             self._context.metrics.record_stream_error(error.code)
             self._failure = Failure(error.code, str(error))
@@ -364,7 +375,10 @@ class Generation:
         while self.lacks_stored_tokens():
             assert self.state is not None
             indexes = range(self._loaded_chunk_count, self.state.chunk_count)
-            chunks = await read_chunks(self._context.store, self.request_id, indexes)
+            try:
+                chunks = await read_chunks(self._context.store, self.request_id, indexes)
+            except DamagedValueError:
+                raise convert_failure(DAMAGE) from None
             if not chunks:
                 self.mark_deleted()
             elif self._stream is None:
@@ -414,16 +428,22 @@ class Generation:
             self._open_stream()
 
     async def _restore_output(self) -> None:
-        while True:
-            with contextlib.suppress(StoreUnavailableError):
-                await self.load_output()
-                break
-            await asyncio.sleep(STORE_RETRY_DELAY_S)
-        self._wake_readers()
-        if self._granted_count:
-            await self.output.scan_stored_tokens()
-        self._restore_task = None
-        self._synchronize_stream()
+        """An error fails this request only."""
+        try:
+            while True:
+                with contextlib.suppress(StoreUnavailableError):
+                    await self.load_output()
+                    break
+                await asyncio.sleep(STORE_RETRY_DELAY_S)
+            self._wake_readers()
+            if self._granted_count:
+                await self.output.scan_stored_tokens()
+            self._restore_task = None
+            self._synchronize_stream()
+        except Exception as error:
+            self._restore_task, api_error = None, convert_exception(self.request_id, error)
+            self.fail_computation(api_error)
+            self.end_readers(api_error)
         self._wake_readers()
 
     def _open_stream(self) -> None:
@@ -487,7 +507,8 @@ class Generation:
             self._retry_s = get_time_s() + MEMORY_RETRY_DELAY_S
             self._close_stream()
         else:
-            self.fail_computation(ApiError(503, "generation_failed", stream.failure.reason))
+            error = ApiError(503, "generation_failed", stream.failure.reason)
+            self.fail_computation(error, is_interrupted=stream.failure.is_memory_shortage)
 
     def _record_tokens(self, stream: TokenStream, start: int) -> None:
         """Count only the tokens that no other gateway counts, so that the metrics can be summed."""

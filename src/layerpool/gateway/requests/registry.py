@@ -25,6 +25,7 @@ from layerpool.gateway.requests.errors import (
     MODEL_SWITCH_MESSAGE,
     OutdatedRequestError,
     RequestNotFoundError,
+    convert_exception,
     convert_failure,
 )
 from layerpool.gateway.requests.generation import (
@@ -45,6 +46,7 @@ from layerpool.ledger.reading import read_record
 from layerpool.ledger.retention import Retention
 from layerpool.models.interface import Model
 from layerpool.protocol.ledger import (
+    DAMAGE,
     FINAL_PHASES,
     Access,
     Failure,
@@ -55,7 +57,7 @@ from layerpool.protocol.ledger import (
     RequestUpdates,
 )
 from layerpool.settings import PoolSettings
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import DamagedValueError, Store, StoreUnavailableError
 from layerpool.transport.tasks import TaskSet
 
 SUPERVISION_INTERVAL_S = 0.5
@@ -141,6 +143,8 @@ class GenerationRegistry:
     ) -> RequestState | None:
         """Return the stored state. This needs no record, so it works after a model change too."""
         self._check_id(request_id, apis)
+        if action == "delete":  # a repeated deletion cannot tell whether the request has existed
+            await self._call_ledger(Access("read", request_id, key.id))
         state = await self._call_ledger(Access(action, request_id, key.id))
         if action == "delete":
             self._forget_request(request_id, key.id)
@@ -170,8 +174,8 @@ class GenerationRegistry:
                     await asyncio.wait_for(generation.wait_for_change(), SUPERVISION_INTERVAL_S)
 
     async def release_stream(self, request_id: str, key: ApiKey) -> None:
-        """End the reservations of a completion's choices."""
-        state = await self.change_request("release", request_id, key, ("completion", "chat"))
+        """End the reservations of a stream's choices."""
+        state = await self.change_request("release", request_id, key, tuple(ID_PREFIXES))
         assert state is not None
         record = await self.read_record(request_id, state)
         choice_ids = [get_choice_id(request_id, index) for index in range(1, record.choice_count)]
@@ -234,7 +238,14 @@ class GenerationRegistry:
             others = await self._load_generations(other_ids, key, is_streamed=True)
             for choice in others:
                 readers.enter_context(self.attach_reader(choice))
-            yield choices + others
+            choices = choices + others
+            try:
+                yield choices
+            finally:  # one choice's error ends the connection of all
+                is_interrupted = any(choice.is_interrupted for choice in choices)
+                for choice in choices:
+                    if is_interrupted and choice.reader_count == 1:
+                        choice.stop_computation(is_interrupted=True)
 
     def _has_failed_clients(self) -> bool:
         """Return whether a connection that closes now may have been left due to this gateway."""
@@ -359,6 +370,8 @@ class GenerationRegistry:
                 raise StoreUnavailableError(str(self._lookup_error))
             try:
                 value = await read_record(self.context.store, request_id, state)
+            except DamagedValueError:
+                raise convert_failure(DAMAGE) from None
             except StoreUnavailableError as error:
                 self._lookup_error = StoreUnavailableError(str(error))  # without its traceback
                 raise
@@ -431,9 +444,10 @@ class GenerationRegistry:
                 await asyncio.sleep(STORE_RETRY_DELAY_S)
             await self.load_context(record, state)
             self._activate_generation(record).apply_update(self._assignments[request_id])
-        except ApiError as error:
-            report = Report(request_id, 0, "failed", failure=Failure(error.code, str(error)))
-            self._reports.send_message([report])
+        except Exception as error:
+            api_error = convert_exception(request_id, error)
+            failure = Failure(api_error.code, str(api_error))
+            self._reports.send_message([Report(request_id, 0, "failed", failure=failure)])
         finally:
             del self._assignments[request_id]
 

@@ -76,6 +76,7 @@ class UnstoredGrants:
                 await asyncio.to_thread(self._write_content, msgspec.msgpack.encode(counts))
             except OSError as error:
                 logger.warning("cannot write %s: %s", self._path, error.strerror)
+                self._has_changes = True
                 await asyncio.sleep(RETRY_DELAY_S)
 
     def _write_content(self, content: bytes) -> None:
