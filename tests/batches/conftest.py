@@ -20,7 +20,7 @@ def short_intervals(monkeypatch):
         "run.COLLECTION_INTERVAL_S",
         "run.SAVE_INTERVAL_S",
         "feeder.LIMIT_INTERVAL_S",
-        "feeder.KEY_SIZE_INTERVAL_S",
+        "feeder.SPACE_INTERVAL_S",
         "collector.GARBAGE_INTERVAL_S",
     ):
         monkeypatch.setattr(f"layerpool.gateway.batches.{name}", 0.02)

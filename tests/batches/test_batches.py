@@ -9,6 +9,7 @@ from openai.types.responses import Response
 
 from layerpool.errors import PoolUnavailableError
 from layerpool.gateway.batches.layout import read_batch
+from layerpool.store.capacity import QUOTA_FRACTIONS
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.events import read_json
 from tests.gateway.fakes import FakeBackend, FakeModel, get_expected_text, wait_until
@@ -287,13 +288,16 @@ async def test_a_batch_pauses_before_the_store_is_full(user, gateway, store):
     assert len((await user.read_results(batch))[1]) == 100
 
 
-async def test_a_full_key_pauses_only_its_own_batches(user, create_user, gateway, store):
-    """The three files of a batch count 49 kB, and 60 kB are free."""
-    file = await user.upload_file(encode_lines(create_lines(1)))
+async def test_a_full_key_pauses_only_its_own_batches(
+    user, create_user, gateway, store, monkeypatch
+):
+    """The three files of a batch count 49 kB, six others 98 kB, and 140 kB are free."""
+    monkeypatch.setitem(QUOTA_FRACTIONS, "file", 1)
+    files = [await user.upload_file(encode_lines(create_lines(1))) for _ in range(6)]
     other, record_measurement = await create_user(gateway), store._capacity.record_measurement
     inputs = [await x.upload_file(encode_lines(create_lines(3))) for x in (user, other)]
     store._capacity.record_measurement = lambda *_: None
-    record_measurement(10**7 - 60_000, 3 * 10**7)
+    record_measurement(10**7 - 140_000, 3 * 10**7)
     batch, other_batch = [
         await x.sdk.batches.create(
             input_file_id=y.id, endpoint="/v1/completions", completion_window="24h"
@@ -302,7 +306,8 @@ async def test_a_full_key_pauses_only_its_own_batches(user, create_user, gateway
     ]
     await user.wait_for_batch(batch, lambda x: x.wait_reason == "store_full")
     assert len((await other.read_results(other_batch))[1]) == 3
-    await user.sdk.files.delete(file.id)
+    for file in files:
+        await user.sdk.files.delete(file.id)
     assert len((await user.read_results(batch))[1]) == 3
 
 

@@ -7,6 +7,7 @@ import aiohttp
 import openai
 import pytest
 
+from layerpool.store.capacity import QUOTA_FRACTIONS
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.key_client import wait_for_result
 
@@ -124,18 +125,20 @@ async def test_large_files_are_refused(user, store, monkeypatch):
     await wait_for_keys(store, "files/", [])
 
 
-async def test_one_key_leaves_space_for_the_files_of_others(user, create_user, gateway, store):
+async def test_one_key_leaves_space_for_the_files_of_others(
+    user, create_user, gateway, store, monkeypatch
+):
     """Uploads have 1 MB, and each file takes about 0.29 MB."""
     data, record_measurement = create_large_file(50), store._capacity.record_measurement
     store._capacity.record_measurement = lambda *_: None
     record_measurement(0, 4 * 10**6)
-    gateway.backend.token_limit = 0
+    monkeypatch.setitem(QUOTA_FRACTIONS, "batch_line", 0)  # no line starts and takes space
     file = await user.upload_file(data)
     batch = await user.sdk.batches.create(
         input_file_id=file.id, endpoint="/v1/completions", completion_window="24h"
     )
     await user.sdk.files.delete(file.id)  # it counts until its batch ends
-    with pytest.raises(openai.APIStatusError, match="this API key's files take") as caught:
+    with pytest.raises(openai.APIStatusError, match="full for this API key") as caught:
         await user.upload_file(data)
     assert caught.value.status_code == 507
     await wait_for_keys(store, "files/garbage/", [f"files/garbage/{file.id}"])

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import sqlite3
 import subprocess
 import sys
 
@@ -171,6 +172,9 @@ def test_full_or_read_only_disk_is_named(pool, mount_disk, tiny_model_path):
     pool.send_request("/admin/keys", admin_key, {"name": "user"}, expected_status=503)
     check_log(pool, "c0", "disk is full; free space", "cannot use data directory")
     pool.kill_nodes("c0")
+    (directory / "filler").unlink()
+    sqlite3.connect(directory / "store.sqlite").execute("SELECT * FROM counters").connection.close()
+    assert not (directory / "store.sqlite-wal").exists()  # a start would use its space
     fill_disk(directory)
     check_failed_start(pool, tiny_model_path, "No space left on device; free space")
     subprocess.run(["mount", "-o", "remount,ro", directory], check=True)

@@ -8,7 +8,9 @@ from layerpool.ledger import layout
 from layerpool.ledger.accounts import Accounts, KeyLimits
 from layerpool.ledger.ledger import GATEWAY_TIMEOUT_S, RequestLedger
 from layerpool.ledger.retention import Retention, RetentionClock
+from layerpool.ledger.space import SpaceAccounts
 from layerpool.protocol.ledger import Admit, Chunk, NewChoice, Report, Usage
+from layerpool.store.capacity import StoreCapacity
 
 RETENTION = Retention(interactive_s=60, background_s=120)
 PROMPT_TOKEN_COUNT = 3
@@ -30,6 +32,7 @@ class LedgerHarness:
     def __init__(self, **limits):
         self.limits = defaultdict(lambda: KeyLimits(**limits))
         self.store = {}
+        self.capacity = StoreCapacity("free space")
         self.day_index = FIRST_DAY_INDEX
         self.updates = defaultdict(list)  # by gateway id
         self._head = layout.Head()
@@ -42,7 +45,10 @@ class LedgerHarness:
         accounts.day_index = self.day_index
         for day_index in range(FIRST_DAY_INDEX, self.day_index + 1):
             accounts.days[day_index] = self.read_usage(day_index)
-        self.ledger = RequestLedger(accounts, RetentionClock(RETENTION, self._head))
+        stored_claims = self.read_prefix(layout.SPACE_PREFIX).items()
+        claims = {key_id: layout.decode_space_claims(value) for key_id, value in stored_claims}
+        space = SpaceAccounts(self.capacity.reserve_space, claims)
+        self.ledger = RequestLedger(accounts, space, RetentionClock(RETENTION, self._head))
         for request_id, value in self.read_prefix(layout.ACTIVE_PREFIX).items():
             self.ledger.add_request(request_id, layout.decode_state(value))
         self.updates.clear()

@@ -34,6 +34,7 @@ from layerpool.coordinator.state import (
     StoreKind,
 )
 from layerpool.coordinator.storage.beacon import open_beacon
+from layerpool.coordinator.storage.etcd.disk_quota import DiskQuota
 from layerpool.coordinator.storage.etcd.maintenance import EtcdMaintenance
 from layerpool.coordinator.storage.etcd.member import EtcdMember
 from layerpool.coordinator.storage.etcd.peer_list import PeerList
@@ -207,7 +208,9 @@ async def open_node(
                 await member.wait_until_voting()
         tasks = [maintain_node(), credentials.renew_forever(), _monitor_disk(data_directory)]
         if isinstance(store, EtcdStore):
-            tasks.append(store.measure_capacity_forever())
+            name = credentials.identity.name
+            quota = DiskQuota(store, name, member.process.directory) if member else None
+            tasks.append(store.measure_capacity_forever(quota.read_quota_bytes if quota else None))
         if member is not None:
             url = get_client_url(Address(config.local_host, config.port))
             maintenance = EtcdMaintenance(member, url, store)

@@ -115,7 +115,7 @@ async def serve_gateway(
             *CompletionsApi(registry, admissions, event_streams, model_name).get_routes(),
             *ResponsesApi(registry, admissions, event_streams, model_name).get_routes(),
             *TokenizationApi(admissions, model).get_routes(),
-            *FilesApi(store, api_keys, settings).get_routes(),
+            *FilesApi(registry.context, api_keys, settings).get_routes(),
             *BatchesApi(registry.context, api_keys, settings).get_routes(),
             *_get_model_routes(model.manifest),
             *AdminApi(backend, api_keys, metrics, get_worker_token).get_routes(),

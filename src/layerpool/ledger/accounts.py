@@ -44,6 +44,7 @@ class Account:
     running: list[Request] = field(default_factory=list)
     waiting: list[Request] = field(default_factory=list)  # for a slot
     exhausted: list[Request] = field(default_factory=list)  # they wait for daily tokens
+    blocked: list[Request] = field(default_factory=list)  # they wait for space in the store
     queued: dict[Request, None] = field(default_factory=dict)  # without the lines of batches
     lines: dict[Request, None] = field(default_factory=dict)  # of batches; running or waiting
     queued_lines: dict[Request, None] = field(default_factory=dict)
@@ -91,7 +92,8 @@ class Accounts:
         if is_active(state) and (uncharged_count := request.uncharged_count):
             account.reservations[request] = uncharged_count
             account.reserved_count += uncharged_count
-        is_waiting = state.phase is RequestPhase.WAITING
+        is_waiting = state.phase is RequestPhase.WAITING and not request.lacks_space
+        _set_membership(account.blocked, request, request.lacks_space)
         is_exhausted = is_waiting and state.is_background and request.is_exhausted
         _set_membership(account.running, request, state.phase is RequestPhase.RUNNING)
         _set_membership(account.waiting, request, is_waiting and not is_exhausted)

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import astuple, replace
 
 from layerpool.protocol.ledger import STARTED_PHASES, Chunk, RequestPhase, RequestState, Usage
+from layerpool.store.interface import SpaceClaims
 
 STATE_FORMAT_VERSION = 1
 RECORD_PART_BYTES = 2**16
@@ -22,6 +23,7 @@ ACTIVE_PREFIX = "ledger/active/"  # the states that a new ledger loads
 INACTIVE_PREFIX = "ledger/inactive/"
 CONTENT_PREFIX = "ledger/content/"
 EXPIRY_PREFIX = "ledger/expiry/"  # an index without values, in the order of `activity_s`
+SPACE_PREFIX = "ledger/space/"  # followed by the id of each key that has requests
 TOTAL_USAGE_PREFIX = "usage/"
 DAILY_USAGE_PREFIX = "daily-usage/"  # followed by the day, so that the oldest entries sort first
 
@@ -48,6 +50,11 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
         """
         day_index = clock_day_index if clock_day_index > self.clock_day_index else self.day_index
         return replace(self, day_index=day_index, clock_day_index=clock_day_index)
+
+
+class _StoredSpace(msgspec.Struct, kw_only=True):
+    format_version: int = 1
+    claims: SpaceClaims
 
 
 class _StoredUsage(msgspec.Struct, kw_only=True):
@@ -145,6 +152,14 @@ def format_day(day_index: int) -> str:
 @functools.lru_cache
 def get_daily_usage_prefix(day_index: int) -> str:
     return f"{DAILY_USAGE_PREFIX}{format_day(day_index)}/"
+
+
+def encode_space_claims(claims: SpaceClaims) -> bytes:
+    return msgspec.msgpack.encode(_StoredSpace(claims=claims))
+
+
+def decode_space_claims(value: bytes) -> SpaceClaims:
+    return msgspec.msgpack.decode(value, type=_StoredSpace).claims
 
 
 def encode_usage(usage: Usage) -> bytes:

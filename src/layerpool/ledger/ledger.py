@@ -2,6 +2,7 @@
 
 Invariants (journal/ledger.md):
 - A gateway sends no token beyond its grant, which is within the request's reservation.
+- The store has space for the tokens of each grant.
 - A key's used and reserved tokens stay within its daily limit. A lowered one keeps only grants.
 - A revoked key gets no admission and no grant.
 - A request is charged its reported tokens, or the grant of a gateway that has not reported.
@@ -17,10 +18,11 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 
 from layerpool.ledger import layout
-from layerpool.ledger.accounts import REVOCATION, Accounts, KeyLimits
+from layerpool.ledger.accounts import REVOCATION, Account, Accounts, KeyLimits
 from layerpool.ledger.persistence import RequestWriter
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import RetentionClock
+from layerpool.ledger.space import SpaceAccounts, count_initial_tokens
 from layerpool.protocol.ledger import (
     DAMAGE,
     FINAL_PHASES,
@@ -44,6 +46,7 @@ GATEWAY_TIMEOUT_S = 8.0
 REASSIGNMENT_DELAY_S = 1.0  # in which the gateways connect to a new ledger
 HEARTBEAT_TIMEOUT_S = 1.5
 MAINTENANCE_INTERVAL_S = 0.5
+MAX_UNBLOCKED_REQUEST_COUNT = 256  # of one key in one maintenance
 MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
 MAX_CONTINUED_REQUEST_COUNT = 256  # of one key at once, when it has daily tokens again
 UNSTORED_GRANT_ID = "unstored"  # in place of a gateway id
@@ -62,11 +65,12 @@ class _Gateway:
 class RequestLedger:
     """Callers must first `add_request` each stored request that a call names."""
 
-    def __init__(self, accounts: Accounts, clock: RetentionClock) -> None:
+    def __init__(self, accounts: Accounts, space: SpaceAccounts, clock: RetentionClock) -> None:
         self.requests: dict[str, Request] = {}  # all active ones, and recently used others
         self.accounts = accounts
+        self.space = space
         self.clock = clock
-        self.writer = RequestWriter(accounts, clock)
+        self.writer = RequestWriter(accounts, space, clock)
         self._gateways: dict[str, _Gateway] = {}
         self._idle: dict[Request, None] = {}  # inactive requests, in the order of their last use
         self._assignment_s: float | None = clock.uptime_s + REASSIGNMENT_DELAY_S
@@ -132,6 +136,12 @@ class RequestLedger:
             admit.key_id, choice_count, prompt_count, admit.queue_limit
         )
 
+    def reserve_space(self, admit: Admit) -> None:
+        """Raise `StoreUnavailableError` unless the store can take the new choices of `admit`."""
+        key_id = admit.key_id
+        if choices := [x for x in admit.choices if not self.find_request(x.request_id, key_id)]:
+            self.space.reserve_admission(key_id, choices)
+
     def admit_request(self, gateway_id: str, admit: Admit, record_parts: list[Page]) -> None:
         """Create and save the request of each new choice.
 
@@ -160,6 +170,9 @@ class RequestLedger:
                 prompt_usage=choice.prompt_usage,
                 admitted_s=self.clock.uptime_s,
                 reserved_count=max_tokens,
+                record_bytes=len(choice.record),
+                token_bytes=choice.token_bytes,
+                covered_count=count_initial_tokens(choice, is_batch_line=False),
                 grants={gateway_id: 0},
                 pipeline_id=choice.pipeline_id,
             )
@@ -187,6 +200,9 @@ class RequestLedger:
             prompt_usage=choice.prompt_usage,
             admitted_s=self.clock.uptime_s,
             reserved_count=reserved_count,
+            record_bytes=len(choice.record),
+            token_bytes=choice.token_bytes,
+            covered_count=count_initial_tokens(choice, is_batch_line=True),
             grants={gateway_id: 0},
             pipeline_id=choice.pipeline_id,
         )
@@ -400,7 +416,7 @@ class RequestLedger:
     def _raise_grants(self, request: Request) -> bool:
         """Return whether a grant, the refusal or the phase has changed.
 
-        A background request without daily tokens yields its slot, and waits for them.
+        A background request without daily tokens or space yields its slot, and waits for them.
         """
         state, had_refusal = request.state, bool(request.refusal)
         if state.phase in STARTED_PHASES and self.accounts.get_limits(state.key_id).is_revoked:
@@ -426,6 +442,15 @@ class RequestLedger:
         min_step = 1 if granted_count == reserved_count else GRANT_STEP_TOKEN_COUNT
         if all(granted_count - count < min_step for count in state.grants.values()):
             return request.is_exhausted != had_refusal
+        if shortage := self.space.reserve_output(request, granted_count):
+            granted_count = min(granted_count, max([state.covered_count, *state.grants.values()]))
+            if granted_count <= state.token_count and state.is_background:
+                request.set_phase(RequestPhase.WAITING)
+                request.lacks_space = True
+                return True
+            request.refusal = shortage if granted_count <= state.token_count else None
+            if all(granted_count <= count for count in state.grants.values()):
+                return bool(request.refusal) != had_refusal
         request.update_state(
             grants={
                 gateway_id: max(count, granted_count) for gateway_id, count in state.grants.items()
@@ -472,7 +497,17 @@ class RequestLedger:
                 for request in [*account.exhausted, *account.waiting, *account.running]:
                     if self._raise_grants(request):
                         self._save_request(request)
+            self._unblock_requests(account)
             self._assign_slots(key_id)
+
+    def _unblock_requests(self, account: Account) -> None:
+        """Let the oldest requests that lack space wait for a slot, while the store has space."""
+        for request in account.blocked[:MAX_UNBLOCKED_REQUEST_COUNT]:
+            token_count = request.state.token_count + GRANT_TOKEN_COUNT
+            if self.space.reserve_output(request, min(token_count, request.state.max_tokens)):
+                return
+            request.lacks_space = False
+            self._save_request(request)
 
     def _remove_lost_grants(self) -> None:
         oldest_s = self.clock.uptime_s - GATEWAY_TIMEOUT_S

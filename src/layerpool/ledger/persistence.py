@@ -16,6 +16,7 @@ from layerpool.ledger import layout
 from layerpool.ledger.accounts import Accounts
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import RetentionClock
+from layerpool.ledger.space import SpaceAccounts
 from layerpool.ledger.write_log import Transaction, WriteLog
 from layerpool.protocol.ledger import (
     Chunk,
@@ -45,13 +46,14 @@ class RequestWriter:
     grants at once, so that a full disk stops no stream. The gateway then keeps them in a file.
     """
 
-    def __init__(self, accounts: Accounts, clock: RetentionClock) -> None:
+    def __init__(self, accounts: Accounts, space: SpaceAccounts, clock: RetentionClock) -> None:
         self.log = WriteLog()
         self.is_store_failing = False
         self.outboxes: defaultdict[str, _Outbox] = defaultdict(_Outbox)  # by gateway id
         self.unsaved: dict[Request, None] = {}  # with tokens that `log` lacks, oldest first
         self._watched: dict[Request, None] = {}  # those of `unsaved` whose clients wait for a save
         self._accounts = accounts
+        self._space = space
         self._clock = clock
 
     def schedule_save(self, request: Request) -> None:
@@ -133,7 +135,7 @@ class RequestWriter:
             return {}
         request.logged_state = new
         old_keys = _list_state_keys(request_id, old) if old else []
-        writes = Page.fromkeys(old_keys)
+        writes = Page.fromkeys(old_keys) | self._space.record_change(old, new)
         writes |= dict.fromkeys(layout.list_expiry_keys(request_id, new), b"1")
         return writes | {layout.get_state_key(request_id, new): msgspec.msgpack.encode(new)}
 

@@ -7,7 +7,7 @@ import asyncio
 from layerpool.ledger import layout
 from layerpool.protocol.ledger import Chunk, RequestState, Usage
 from layerpool.store.damage import log_damage, read_intact_entries
-from layerpool.store.interface import DamagedValueError, Store
+from layerpool.store.interface import DamagedValueError, SpaceClaims, Store
 
 RETAINED_DAY_COUNT = 92
 RETENTION_MARGIN_DAY_COUNT = 8  # for days that only a wrong clock has written
@@ -57,6 +57,15 @@ async def read_usage(store: Store, day_index: int | None = None) -> dict[str, Us
     entries, _ = await read_intact_entries(store, prefix)
     return {
         key.removeprefix(prefix): layout.decode_usage(entry.value) for key, entry in entries.items()
+    }
+
+
+async def read_space_claims(store: Store) -> dict[str, SpaceClaims]:
+    """Return the space of each key's requests, by key id. A damaged count restarts at 0."""
+    entries, _ = await read_intact_entries(store, layout.SPACE_PREFIX)
+    return {
+        key.removeprefix(layout.SPACE_PREFIX): layout.decode_space_claims(entry.value)
+        for key, entry in entries.items()
     }
 
 

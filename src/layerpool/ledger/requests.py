@@ -47,6 +47,7 @@ class Request:
     used_s: float = 0.0  # of its last load or save
     closed_s: float = -math.inf  # when a client closed it, if none has resumed it since
     refusal: Failure | None = None
+    lacks_space: bool = False  # it waits until the store can take its next tokens
     choice_count: int = 1  # of its last report
     # The gateways that get its updates, with the serial of each one's last report.
     serials: dict[str, int] = field(default_factory=dict)
@@ -101,7 +102,7 @@ class Request:
         state = self.state
         assert phase in _NEXT_PHASES[state.phase], f"{self.request_id}: {state.phase} to {phase}"
         self.update_state(phase=phase)
-        self.refusal = None
+        self.refusal, self.lacks_space = None, False
         if phase in FINAL_PHASES:  # the length is exact, so no grant bounds it any longer
             cached_count = state.cached_token_count or 0
             self.update_state(grants={}, lost_grants={}, cached_token_count=cached_count)

@@ -21,11 +21,12 @@ from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.committer import Committer, HeadWriter, LedgerSupersededError
 from layerpool.ledger.ledger import RequestLedger
 from layerpool.ledger.loader import RequestLoader, load_days
-from layerpool.ledger.reading import read_active_states, read_usage
+from layerpool.ledger.reading import read_active_states, read_space_claims, read_usage
 from layerpool.ledger.recovery import create_failed_state, read_head
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import Retention, RetentionClock
 from layerpool.ledger.shared_call import SharedCall
+from layerpool.ledger.space import SpaceAccounts
 from layerpool.ledger.write_log import Transaction
 from layerpool.protocol.ledger import (
     DAMAGE,
@@ -117,14 +118,15 @@ async def open_ledger(
     head_writer = HeadWriter(store, claim, revision, pool.record_store_change)
     head = head.follow_clock(pool.get_day_index())
     await head_writer.commit_writes(head, {})
-    (states, damaged_ids), totals, _ = await asyncio.gather(
-        read_active_states(store), read_usage(store), keys.refresh_keys()
+    (states, damaged_ids), totals, claims, _ = await asyncio.gather(
+        read_active_states(store), read_usage(store), read_space_claims(store), keys.refresh_keys()
     )
     accounts = Accounts(keys.get_limits, totals)
     accounts.day_index = head.day_index
     charged_days = (day_index for state in states.values() for day_index in state.daily_charges)
     await load_days(store, accounts, {head.day_index, *charged_days})
-    ledger = RequestLedger(accounts, RetentionClock(retention, head))
+    space = SpaceAccounts(store.reserve_space, claims)
+    ledger = RequestLedger(accounts, space, RetentionClock(retention, head))
     for request_id, state in states.items():
         ledger.add_request(request_id, state)
     for request_id in damaged_ids:
@@ -430,8 +432,7 @@ class LedgerService:
             await self._loader.load_requests(request_ids)
         if refusal := await self._check_admission(admit):
             return refusal
-        for choice in admit.choices:
-            self._store.reserve_space(len(choice.record))
+        self.ledger.reserve_space(admit)
         async with contextlib.AsyncExitStack() as uploads:
             record_parts = [
                 await self._upload_record(admit.key_id, choice.request_id, choice.record, uploads)

@@ -11,6 +11,7 @@ from layerpool.protocol.messages import Message, Record
 
 MAX_REPORT_VALUE_COUNT = 4096
 """Tokens and log probabilities in one `Report`. It bounds the size of a stored chunk."""
+TOKEN_ID_BYTES, LOGPROB_BYTES = 5, 14  # the most in a `Chunk`; a log probability has a token id
 
 GRANT_TOKEN_COUNT = 256
 """The most by which a grant exceeds the reported output, and so the largest excess charge."""
@@ -19,7 +20,7 @@ GRANT_STEP_TOKEN_COUNT = 64
 
 
 class RequestPhase(StrEnum):
-    WAITING = "waiting"  # for a slot of its key's concurrency limit, or for daily tokens
+    WAITING = "waiting"  # for a slot of its key's concurrency limit, daily tokens, or space
     RUNNING = "running"  # has a slot; it is in the queue until its first token
     INTERRUPTED = "interrupted"  # by the pool, so it keeps its reserved tokens
     CLOSED = "closed"  # by its client, or with a pending id; a resume needs a new reservation
@@ -82,6 +83,10 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     reserved_count: int = 0  # the length for which the key's daily limit has capacity
     grants: dict[str, int] = {}  # by gateway id: the length up to which it may send tokens
     lost_grants: dict[str, int] = {}  # the same for gateways whose last report is missing
+    # Its space in the store. A request from an earlier release has no sizes, and counts as empty.
+    record_bytes: int = 0
+    token_bytes: int = 0
+    covered_count: int = 0  # the length for which that space is reserved
     token_count: int = 0
     # Clients of a background request from before an upgrade may have this many tokens.
     initial_sent_count: int = 0
@@ -170,6 +175,7 @@ class NewChoice(Record, frozen=True):
     max_tokens: int
     prompt_usage: Usage
     pipeline_id: int | None
+    token_bytes: int = TOKEN_ID_BYTES  # the most that one output token takes in a `Chunk`
 
 
 class Admit(Record, frozen=True, tag=True):

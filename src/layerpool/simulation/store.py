@@ -11,7 +11,7 @@ from typing import TypeVar
 from layerpool.simulation.clock import Clock
 from layerpool.simulation.network import Network
 from layerpool.simulation.process import Process
-from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.interface import NO_CLAIMS, Entry, SpaceClaims, SpaceUse, StoreUnavailableError
 from layerpool.store.validation import validate_commit
 from layerpool.store.watch import Watch, WatchSet
 
@@ -169,7 +169,9 @@ class StoreClient:
         finally:
             self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
+    def reserve_space(
+        self, size_bytes: int, use: SpaceUse = "request", claims: SpaceClaims = NO_CLAIMS
+    ) -> None:
         """Do nothing, since the simulated store has no size limit."""
 
     async def grant_lease(self, ttl_s: int) -> int:

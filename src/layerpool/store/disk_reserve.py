@@ -23,10 +23,17 @@ class DiskReserve:
         if not self._path.exists():
             if free_bytes < 2 * RESERVE_BYTES:
                 return
-            with contextlib.suppress(OSError), self._path.open("wb") as file:
-                self._path.chmod(0o600)
-                file.write(os.urandom(BLOCK_BYTES) * (RESERVE_BYTES // BLOCK_BYTES))
-                os.fsync(file)
+            try:
+                with self._path.open("wb") as file:
+                    self._path.chmod(0o600)
+                    # Only a write shows what the account's disk quota leaves.
+                    file.write(os.urandom(BLOCK_BYTES) * (2 * RESERVE_BYTES // BLOCK_BYTES))
+                    file.truncate(RESERVE_BYTES)
+                    os.fsync(file)
+            except OSError:
+                with contextlib.suppress(OSError):
+                    self._path.unlink()
+                return
         self.is_released = False
 
     def release_space(self) -> bool:

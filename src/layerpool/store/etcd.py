@@ -8,7 +8,7 @@ import contextlib
 import itertools
 import secrets
 import sys
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 from layerpool.store.capacity import MAX_QUOTA_BYTES, MEASUREMENT_INTERVAL_S, StoreCapacity
 from layerpool.store.etcd_client import (
@@ -26,7 +26,14 @@ from layerpool.store.etcd_client import (
 from layerpool.store.etcd_commit import MarkedCommit, create_put
 from layerpool.store.etcd_value import decode_value, encode_value
 from layerpool.store.etcd_watch import EtcdWatcher
-from layerpool.store.interface import Entry, Page, StoreUnavailableError
+from layerpool.store.interface import (
+    NO_CLAIMS,
+    Entry,
+    Page,
+    SpaceClaims,
+    SpaceUse,
+    StoreUnavailableError,
+)
 from layerpool.store.validation import (
     EMPTY_MAPPING,
     CommitTooLargeError,
@@ -73,7 +80,9 @@ class EtcdStore:
         self._queued_reads: dict[asyncio.Future[Entry | None], str] = {}
         self._read_tasks: set[asyncio.Task[None]] = set()
         self._size_estimates: dict[str, int] = {}  # of one value, by `_get_parent_key`
-        self._capacity = StoreCapacity("compact an existing etcd cluster or raise its quota")
+        self._capacity = StoreCapacity(
+            "free space on the coordinators' disks; for an existing etcd, raise its quota"
+        )
         self._watches = WatchSet()
         self._watcher_task: asyncio.Task[None] | None = None
         client_id = secrets.token_hex(8)
@@ -168,18 +177,24 @@ class EtcdStore:
             self._free_markers.put_nowait(marker)
             self._watches.invalidate_keys([*puts, *deletes, *expected_revisions])
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
-        self._capacity.reserve_space(size_bytes, max_fraction, key_bytes)
+    def reserve_space(
+        self, size_bytes: int, use: SpaceUse = "request", claims: SpaceClaims = NO_CLAIMS
+    ) -> None:
+        self._capacity.reserve_space(size_bytes, use, claims)
 
-    async def measure_capacity_forever(self) -> None:
-        """Supply the sizes on which `reserve_space` decides."""
+    async def measure_capacity_forever(
+        self, read_disk_quota: Callable[[], Awaitable[int]] | None = None
+    ) -> None:
+        """Supply the sizes on which `reserve_space` decides. Only managed etcd has known disks."""
         quota_bytes, measurement_count = MAX_QUOTA_BYTES, 0
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 status = await self._client.call("maintenance/status", {})
                 if measurement_count % MEASUREMENTS_PER_QUOTA_READ == 0:
                     quota_bytes = await self._client.get_quota_bytes() or quota_bytes
-                self._capacity.record_measurement(int(status.get("dbSizeInUse", 0)), quota_bytes)
+                disk_bytes = await read_disk_quota() if read_disk_quota else quota_bytes
+                used_bytes = int(status.get("dbSizeInUse", 0))
+                self._capacity.record_measurement(used_bytes, min(quota_bytes, disk_bytes))
                 measurement_count += 1
             await asyncio.sleep(MEASUREMENT_INTERVAL_S)
 
@@ -234,7 +249,7 @@ class EtcdStore:
         while batch := self._take_read_batch():
             try:
                 entries = await self._read_batch(batch)
-            except StoreUnavailableError as error:
+            except Exception as error:  # the callers have no other timeout
                 self._size_estimates.clear()
                 # The queued reads fail now instead of after one timeout per batch.
                 for future in (*batch, *self._queued_reads):

@@ -10,6 +10,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -19,6 +20,9 @@ from layerpool.store.interface import Entry, StoreUnavailableError
 from layerpool.store.watch import WatchSet
 
 VERIFICATION_INTERVAL_S = 0.5  # below `MAX_WATCH_DELAY_S`, after which a reader reads by itself
+ERROR_RETRY_DELAY_S = 10.0
+
+logger = logging.getLogger(__name__)
 
 
 class _Fingerprint(NamedTuple):
@@ -45,8 +49,13 @@ class EtcdWatcher:
         try:
             while True:
                 start_s = get_boot_time_s()
-                with contextlib.suppress(StoreUnavailableError):
+                try:
                     await self._verify_watches()
+                except StoreUnavailableError:
+                    pass
+                except Exception:  # unverified watches read by themselves meanwhile
+                    logger.exception("cannot verify the watches of etcd")
+                    await asyncio.sleep(ERROR_RETRY_DELAY_S)
                 await asyncio.sleep(start_s + VERIFICATION_INTERVAL_S - get_boot_time_s())
         finally:
             for prefix in list(self._streams):

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from typing import TYPE_CHECKING, Literal, NamedTuple, Protocol
 
 from layerpool.errors import LayerpoolError
 
@@ -20,6 +20,19 @@ class StoreUnavailableError(LayerpoolError):
 
 class DamagedValueError(StoreUnavailableError):
     """Each copy of a value fails its checksum. A retry fails too, until the key is written."""
+
+
+SpaceUse = Literal[
+    "file", "batch_line", "large_request", "request", "background_output", "stream_output"
+]
+
+
+class SpaceClaims(NamedTuple):
+    key_bytes: int = 0  # that one API key has stored or reserved
+    unwritten_bytes: int = 0  # that are reserved, so no measurement of the store includes them
+
+
+NO_CLAIMS = SpaceClaims()
 
 
 class Entry(NamedTuple):
@@ -68,12 +81,13 @@ class Store(Protocol):
         With `lease_id`, the keys in `puts` are deleted when that lease ends.
         """
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
-        """Raise `StoreUnavailableError` if the store is too full for a new request of that size.
+    def reserve_space(
+        self, size_bytes: int, use: SpaceUse = "request", claims: SpaceClaims = NO_CLAIMS
+    ) -> None:
+        """Raise `StoreUnavailableError` if the store is too full for `size_bytes` of that `use`.
 
-        `max_fraction` lowers the share of the store's quota up to which it is accepted.
-        `key_bytes` is what the request's API key has stored. As much must remain free below that
-        limit, so a key takes at most half of the space that the other keys leave.
+        As much as the API key then has must remain free below the limit of `use`. So a key takes
+        at most half of the space that the other keys leave.
         """
 
     async def grant_lease(self, ttl_s: int) -> int: ...

@@ -20,8 +20,16 @@ from typing import Any, TypeVar
 
 from layerpool.errors import LayerpoolError
 from layerpool.store.capacity import MEASUREMENT_INTERVAL_S, StoreCapacity
-from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX, DiskReserve
-from layerpool.store.interface import DamagedValueError, Entry, Page, StoreUnavailableError
+from layerpool.store.disk_reserve import RESERVE_BYTES, RESERVE_FILE_SUFFIX, DiskReserve
+from layerpool.store.interface import (
+    NO_CLAIMS,
+    DamagedValueError,
+    Entry,
+    Page,
+    SpaceClaims,
+    SpaceUse,
+    StoreUnavailableError,
+)
 from layerpool.store.revision_file import REVISION_FILE_SUFFIX, RevisionFile
 from layerpool.store.validation import (
     EMPTY_MAPPING,
@@ -29,11 +37,13 @@ from layerpool.store.validation import (
     get_prefix_end,
     validate_commit,
 )
+from layerpool.store.wal_drain import DRAINING_FILE_SUFFIX, finish_drain, start_drain
 from layerpool.store.watch import Watch, WatchSet
 
 SCHEMA_VERSION = 2
 MAX_COPY_ATTEMPT_COUNT = 5
 WAL_HEADER_BYTES = 32
+MIN_STARTUP_BYTES = 2**20  # for a coordinator's certificates and its other small files
 OPERATION_TIMEOUT_S = 5.0
 WAL_TRUNCATION_INTERVAL_S = 60.0
 ERROR_LOG_INTERVAL_S = 10.0
@@ -59,6 +69,7 @@ COMMIT;
 """
 
 RESTORE_REMEDY = "move the data directory away, and run `layerpool restore --replace` with a backup"
+_FULL_DISK_CODES = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE  # the second at a user's quota
 _REMEDIES = {  # by primary result code
     sqlite3.SQLITE_BUSY: "another process is using it",
     sqlite3.SQLITE_FULL: "free space on that disk",
@@ -236,10 +247,13 @@ class SqliteStore:
         self._watches.invalidate_keys([*puts, *deletes])
         return await self._submit_operation(apply_commit, is_write=True)
 
-    def reserve_space(self, size_bytes: int, max_fraction: float = 1.0, key_bytes: int = 0) -> None:
-        if self._reserve and self._reserve.is_released:
+    def reserve_space(
+        self, size_bytes: int, use: SpaceUse = "request", claims: SpaceClaims = NO_CLAIMS
+    ) -> None:
+        is_output = use in ("background_output", "stream_output")
+        if self._reserve and self._reserve.is_released and not is_output:
             raise StoreUnavailableError(self._describe_full_disk())
-        self._capacity.reserve_space(size_bytes, max_fraction, key_bytes)
+        self._capacity.reserve_space(size_bytes, use, claims)
 
     async def grant_lease(self, ttl_s: int) -> int:
         lease_id = next(self._lease_ids)
@@ -361,7 +375,7 @@ class SqliteStore:
         try:
             if writes or ended_lease_ids:
                 self._check_file_exists()
-                self._commit_writes(writes, ended_lease_ids)
+                self._commit_with_reserve(writes, ended_lease_ids)
                 if revision := max((operation.result or 0 for operation in writes), default=0):
                     self._revision_file.write_revision(revision)
         except (sqlite3.Error, OSError) as error:
@@ -380,22 +394,32 @@ class SqliteStore:
             self._measure_capacity()
         return is_committed
 
-    def _commit_writes(self, writes: list[_Operation], ended_lease_ids: set[int]) -> None:
+    def _commit_with_reserve(self, writes: list[_Operation], ended_lease_ids: set[int]) -> None:
+        """On a full disk, retry with the space of the reserve and the WAL, and with fewer pages."""
         try:
-            with self._connection:
-                self._connection.execute("BEGIN IMMEDIATE")
-                self._connection.executemany(
-                    "DELETE FROM entries WHERE lease_id != 0 AND lease_id = ?",
-                    [(lease_id,) for lease_id in ended_lease_ids],
-                )
-                for operation in writes:
-                    operation.result = operation.function()
+            return self._commit_writes(writes, ended_lease_ids)
         except sqlite3.OperationalError as error:
-            is_full = error.sqlite_errorcode == sqlite3.SQLITE_FULL
-            if not (is_full and self._reserve and self._reserve.release_space()):
+            if error.sqlite_errorcode not in _FULL_DISK_CODES:
                 raise
+        if self._reserve and self._reserve.release_space():
             logger.error("%s", self._describe_full_disk())
+        self._truncate_wal()
+        # To overwrite a deleted value, the WAL would need space of the same size.
+        self._connection.execute("PRAGMA secure_delete = FAST")
+        try:
             self._commit_writes(writes, ended_lease_ids)
+        finally:
+            self._connection.execute("PRAGMA secure_delete = ON")
+
+    def _commit_writes(self, writes: list[_Operation], ended_lease_ids: set[int]) -> None:
+        with self._connection:
+            self._connection.execute("BEGIN IMMEDIATE")
+            self._connection.executemany(
+                "DELETE FROM entries WHERE lease_id != 0 AND lease_id = ?",
+                [(lease_id,) for lease_id in ended_lease_ids],
+            )
+            for operation in writes:
+                operation.result = operation.function()
 
     def _describe_full_disk(self) -> str:
         remedy = _REMEDIES[sqlite3.SQLITE_FULL]
@@ -404,7 +428,8 @@ class SqliteStore:
     def _measure_capacity(self) -> None:
         """Measure the store's size and quota.
 
-        The quota is the size that the file could reach on its disk.
+        The quota is the size that the file could reach on its disk. After a failed write, the
+        disk's free space may be beyond the account's quota.
         """
         self._next_measurement_s = time.monotonic() + MEASUREMENT_INTERVAL_S
         with contextlib.suppress(OSError, sqlite3.Error):  # commits report these
@@ -413,11 +438,12 @@ class SqliteStore:
                 for name in ("page_size", "page_count", "freelist_count")
             )
             free_bytes = shutil.disk_usage(self._path.parent).free
-            self._capacity.record_measurement(
-                (page_count - free_page_count) * page_bytes, page_count * page_bytes + free_bytes
-            )
             if self._reserve:
                 self._reserve.allocate_space(free_bytes)
+                free_bytes = 0 if self._reserve.is_released else free_bytes
+            quota_bytes = max(page_count * page_bytes + free_bytes, RESERVE_BYTES)
+            used_bytes = (page_count - free_page_count) * page_bytes
+            self._capacity.record_measurement(used_bytes, quota_bytes)
 
     def _check_file_exists(self) -> None:
         """Raise `sqlite3.OperationalError` if the path no longer names the open file.
@@ -454,7 +480,8 @@ def copy_database_files(path: Path, target_path: Path) -> None:
     for _ in range(MAX_COPY_ATTEMPT_COUNT):
         delete_database(target_path)
         version = read_version()
-        for suffix in (REVISION_FILE_SUFFIX, "", "-wal"):  # the revision must not exceed the WAL's
+        # The revision must not exceed the WAL's.
+        for suffix in (REVISION_FILE_SUFFIX, DRAINING_FILE_SUFFIX, "", "-wal"):
             source, target = _add_suffix(path, suffix), _add_suffix(target_path, suffix)
             if source.exists():
                 target.touch(mode=0o600)
@@ -464,9 +491,23 @@ def copy_database_files(path: Path, target_path: Path) -> None:
     raise LayerpoolError(f"{path} changed during each of {MAX_COPY_ATTEMPT_COUNT} copies")
 
 
+def free_startup_space(path: Path) -> None:
+    """On a full disk, free the space of the closed store's reserve, or else of its WAL."""
+
+    def is_disk_full() -> bool:
+        return path.exists() and shutil.disk_usage(path.parent).free < MIN_STARTUP_BYTES
+
+    if is_disk_full():
+        _add_suffix(path, RESERVE_FILE_SUFFIX).unlink(missing_ok=True)
+    if is_disk_full():
+        start_drain(path)
+    finish_drain(path)
+
+
 def delete_database(path: Path) -> None:
     """Delete the logs first: SQLite would replay them into a later file of that name."""
-    for suffix in (RESERVE_FILE_SUFFIX, REVISION_FILE_SUFFIX, "-wal", "-shm", "-journal", ""):
+    own_suffixes = RESERVE_FILE_SUFFIX, REVISION_FILE_SUFFIX, DRAINING_FILE_SUFFIX
+    for suffix in (*own_suffixes, "-wal", "-shm", "-journal", ""):
         _add_suffix(path, suffix).unlink(missing_ok=True)
 
 
@@ -521,6 +562,7 @@ def _open_database(path: Path) -> sqlite3.Connection:
         path.touch(mode=0o600)  # SQLite gives the WAL file the same mode
     connection = None
     try:
+        finish_drain(path)
         connection = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
         for pragma in (
             "locking_mode = EXCLUSIVE",

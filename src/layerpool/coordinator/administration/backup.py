@@ -92,6 +92,8 @@ async def prepare_backup(
     """Handle `PrepareBackup`. The file is deleted even if the command has been killed."""
     async with _create_snapshot(authority, data_directory, "the store") as path:
         if isinstance(store, SqliteStore):
+            size_bytes = require_store_path(data_directory).stat().st_size
+            check_directory(data_directory, size_bytes + SNAPSHOT_MARGIN_BYTES)
             copy_task = asyncio.create_task(store.write_snapshot(path))
             try:
                 await asyncio.shield(copy_task)

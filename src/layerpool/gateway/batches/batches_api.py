@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import re
 import time
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -12,8 +13,10 @@ from msgspec.structs import replace
 
 from layerpool.environment import get_random, get_unix_time_s
 from layerpool.gateway.batches import layout
-from layerpool.gateway.batches.layout import BatchRecord, Content, Ticket
+from layerpool.gateway.batches.creations import Creations, Writes, describe_call
+from layerpool.gateway.batches.layout import BatchRecord, Call, Content, Ticket
 from layerpool.gateway.batches.pages import ExpiresAfter, create_page
+from layerpool.gateway.batches.space import FileSpace, estimate_error_bytes
 from layerpool.gateway.bodies import read_struct
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields, create_json_response
 from layerpool.gateway.keys.api_keys import ApiKeys
@@ -123,6 +126,8 @@ class BatchesApi:
         self._store = context.store
         self._model = context.model
         self._backend = context.backend
+        self._space = FileSpace(context.store)
+        self._creations = Creations(context.store)
         self._api_keys = api_keys
         self._retention_s = Retention.from_settings(settings).background_s
 
@@ -138,6 +143,28 @@ class BatchesApi:
 
     async def _create_batch(self, request: web.Request) -> web.Response:
         body, key_id = await read_struct(request, _CreateBody), request[API_KEY].id
+        call = describe_call(request, body, self._backend.get_unix_time_s())
+        batch = await self._creations.create_once(
+            key_id,
+            call,
+            partial(self._read_uncancelled_batches, key_id),
+            partial(self._prepare_batch, key_id, body, call),
+        )
+        return create_json_response(_describe_batch(batch, None))
+
+    async def _read_uncancelled_batches(self, key_id: str) -> list[BatchRecord]:
+        """The caller of a cancelled batch has received its id, so no retry can refer to it."""
+        tickets, prefix = await self._read_tickets(), layout.get_batch_key(key_id, "")
+        batches = (await layout.read_values(self._store, prefix, BatchRecord)).values()
+        return [
+            batch
+            for batch in batches
+            if tickets.get(batch.batch_id, batch).cancelling_unix_s is None
+        ]
+
+    async def _prepare_batch(
+        self, key_id: str, body: _CreateBody, call: Call
+    ) -> tuple[BatchRecord, Writes]:
         window_s = _parse_window_s(body.completion_window)
         file, revision = await layout.read_file(self._store, key_id, body.input_file_id)
         if file.purpose != "batch":
@@ -150,7 +177,9 @@ class BatchesApi:
         tickets = await self._read_tickets()
         if sum(ticket.key_id == key_id for ticket in tickets.values()) >= MAX_KEY_BATCH_COUNT:
             message = f"this API key already has {MAX_KEY_BATCH_COUNT} unfinished batches"
-            raise ApiError(429, "too_many_batches", f"{message}; retry when one has ended")
+            error = ApiError(429, "too_many_batches", f"{message}; retry when one has ended")
+            error.headers = {"X-Should-Retry": "false"}  # a retry could match an equal batch
+            raise error
         expiry, now_s = body.output_expires_after, self._backend.get_unix_time_s()
         batch = BatchRecord(
             batch_id=layout.create_object_id("batch_"),
@@ -163,21 +192,22 @@ class BatchesApi:
             model_name=self._model.manifest.name,
             model_id=layout.get_model_id(self._model),
             secret=get_random().randbytes(16),
+            call=call,
             input=file.content,
             output=Content(layout.create_object_id("file-")),
             errors=Content(layout.create_object_id("file-")),
             created_unix_s=now_s,
             utc_offset_s=time.localtime(now_s).tm_gmtoff,
         )
-        ticket = Ticket(key_id=key_id, input_file_id=body.input_file_id)
+        error_bytes = estimate_error_bytes(file)
+        size_bytes = error_bytes + batch.estimate_size()
+        await self._space.reserve_space(key_id, size_bytes, "file", allows_cached=False)
+        ticket = Ticket(key_id=key_id, input_file_id=body.input_file_id, error_bytes=error_bytes)
         puts = {
             layout.get_batch_key(key_id, batch.batch_id): msgspec.msgpack.encode(batch),
             layout.TICKET_PREFIX + batch.batch_id: msgspec.msgpack.encode(ticket),
         }
-        file_key = layout.get_file_key(key_id, body.input_file_id)
-        if await self._store.commit(puts, [], {file_key: revision}) is None:
-            raise layout.create_not_found_error("file", body.input_file_id)
-        return create_json_response(_describe_batch(batch, ticket))
+        return batch, Writes(puts, [], {layout.get_file_key(key_id, body.input_file_id): revision})
 
     async def _list_batches(self, request: web.Request) -> web.Response:
         query = convert_fields(dict(request.query), _ListQuery, is_strict=False)

@@ -8,7 +8,7 @@ import contextlib
 import msgspec
 
 from layerpool.gateway.batches import layout
-from layerpool.gateway.batches.layout import BatchRecord, FileRecord, Ticket
+from layerpool.gateway.batches.layout import BatchRecord, Content, FileRecord, Ticket
 from layerpool.ledger.retention import RetentionClock
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
 
@@ -19,8 +19,13 @@ DELETE_KEY_COUNT = 64
 
 
 async def discard_upload(store: Store, marker_key: str, marker: Entry) -> None:
-    garbage_key = layout.GARBAGE_PREFIX + marker_key.removeprefix(layout.UPLOAD_PREFIX)
-    await store.commit({garbage_key: marker.value}, [marker_key], {marker_key: marker.revision})
+    """The marker of an earlier release has only the part count."""
+    value = msgspec.msgpack.decode(marker.value, type=Content | int)
+    part_count = value if isinstance(value, int) else value.part_count
+    puts = {
+        layout.GARBAGE_PREFIX + marker_key.rpartition("/")[2]: msgspec.msgpack.encode(part_count)
+    }
+    await store.commit(puts, [marker_key], {marker_key: marker.revision})
 
 
 async def delete_file(store: Store, record: FileRecord) -> None:

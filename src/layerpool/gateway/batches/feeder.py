@@ -4,15 +4,14 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import math
 from collections import defaultdict
 from collections.abc import Callable
 
-from layerpool.environment import get_time_s
 from layerpool.errors import PoolUnavailableError, PromptTooLargeError
-from layerpool.gateway.batches.layout import BatchRecord, WaitReason, measure_key_bytes
+from layerpool.gateway.batches.layout import BatchRecord, WaitReason
 from layerpool.gateway.batches.lines import Line
 from layerpool.gateway.batches.preparation import PreparedLine, get_request_id, prepare_line
+from layerpool.gateway.batches.space import FileSpace, StoreFullError
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import REQUEST_COST
@@ -21,10 +20,9 @@ from layerpool.gateway.requests.records import RequestRecord, get_choice_id
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.requests import Request
 from layerpool.ledger.service import LedgerService
+from layerpool.ledger.space import estimate_initial_bytes
 from layerpool.protocol.ledger import NewChoice
 from layerpool.settings import PoolSettings
-from layerpool.store.capacity import MAX_BATCH_FRACTION
-from layerpool.store.interface import StoreUnavailableError
 
 # Of one key, for each pipeline. The leader starts lines while its cache has space for them.
 MAX_QUEUED_LINE_COUNT = 64  # without a token
@@ -32,7 +30,7 @@ MAX_STARTED_LINE_COUNT = 1024
 MAX_QUEUED_TOKEN_COUNT = 2**20  # in the prompts of the queued lines of one key
 CAPACITY_POLL_INTERVAL_S = 0.02
 LIMIT_INTERVAL_S = 0.25
-KEY_SIZE_INTERVAL_S = 5.0
+SPACE_INTERVAL_S = 1.0
 LINE_COST = 4 * REQUEST_COST  # of the event loop's time, with the start of its stream
 
 
@@ -57,14 +55,17 @@ class Feeder:
         self._backend = registry.context.backend
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)  # by key id
         self._wait_reasons: dict[str, WaitReason] = {}  # by key id
-        self._key_sizes: dict[str, tuple[int, float]] = {}  # stored bytes and their time, by key id
+        self._space = FileSpace(registry.context.store)
 
     def get_wait_reason(self, key_id: str) -> WaitReason | None:
         if not self._backend.is_ready():
             return "workers"
         account = self._service.ledger.accounts.by_key[key_id]
-        if account.exhausted and not (account.running and account.running[-1] in account.lines):
-            return "daily_token_limit"
+        if not (account.running and account.running[-1] in account.lines):
+            if account.exhausted:
+                return "daily_token_limit"
+            if account.blocked:
+                return "store_full"
         return None if account.lines else self._wait_reasons.get(key_id)
 
     async def load_requests(self, batch: BatchRecord, line_index: int) -> list[Request]:
@@ -107,7 +108,7 @@ class Feeder:
                     await self._wait_for_capacity(key.id)
                     outcome = await self._admit_choices(key.id, result, len(requests))
                 else:
-                    outcome = result
+                    outcome = await self._admit_error(key.id, result)
                 if isinstance(outcome, ApiError):
                     handle_line(line, requests, outcome)
                 else:
@@ -141,25 +142,32 @@ class Feeder:
         choices = self._create_choices(line.records[first_choice_index:])
         for choice in choices:  # an earlier ledger may have had this gateway compute them
             self._registry.table.remove_generation(choice.request_id)
+        size_bytes = sum(estimate_initial_bytes(choice, is_batch_line=True) for choice in choices)
         try:
             while True:
                 count = self._compute_reservation(key_id, choices, line.has_token_limit)
-                if not await self._reserve_space(key_id, choices):
-                    self._wait_reasons[key_id] = "store_full"
-                elif not self._has_exhausted_line(key_id) and (
+                await self._wait_for_space(key_id, size_bytes)
+                if not self._has_exhausted_line(key_id) and (
                     added := await service.admit_batch_line(gateway_id, key_id, choices, count)
                 ):
                     for choice in choices:
                         prompt_count = choice.prompt_usage.prompt_token_count
                         self._registry.context.metrics.record_prompt(prompt_count)
                     return added
-                else:
-                    self._wait_reasons[key_id] = "daily_token_limit"
+                self._wait_reasons[key_id] = "daily_token_limit"
                 await asyncio.sleep(LIMIT_INTERVAL_S)
         except ApiError as error:
             return error.with_traceback(None)
         finally:
             self._wait_reasons.pop(key_id, None)
+
+    async def _admit_error(self, key_id: str, error: ApiError) -> ApiError:
+        """A batch has reserved its error file, but not for a different message in each line."""
+        try:
+            await self._wait_for_space(key_id, len(str(error)))
+        finally:
+            self._wait_reasons.pop(key_id, None)
+        return error
 
     def _create_choices(self, records: list[tuple[RequestRecord, bytes]]) -> list[NewChoice]:
         """Return the choices of `records`, with a pipeline if one can hold them.
@@ -189,15 +197,11 @@ class Feeder:
             return max_count
         return min(step, day_count)
 
-    async def _reserve_space(self, key_id: str, choices: list[NewChoice]) -> bool:
-        store = self._registry.context.store
-        key_bytes, measured_s = self._key_sizes.get(key_id, (0, -math.inf))
-        if get_time_s() - measured_s >= KEY_SIZE_INTERVAL_S:
-            key_bytes = await measure_key_bytes(store, key_id)
-            self._key_sizes[key_id] = key_bytes, get_time_s()
-        try:
-            size_bytes = sum(len(choice.record) for choice in choices)
-            store.reserve_space(size_bytes, MAX_BATCH_FRACTION, key_bytes)
-        except StoreUnavailableError:
-            return False
-        return True
+    async def _wait_for_space(self, key_id: str, size_bytes: int) -> None:
+        """The key's started requests get space first."""
+        while True:
+            with contextlib.suppress(StoreFullError):
+                if not self._service.ledger.accounts.by_key[key_id].blocked:
+                    return await self._space.reserve_space(key_id, size_bytes, "batch_line")
+            self._wait_reasons[key_id] = "store_full"
+            await asyncio.sleep(SPACE_INTERVAL_S)

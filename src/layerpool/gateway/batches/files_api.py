@@ -6,29 +6,33 @@ import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Annotated, Literal
 
 import msgspec
 from aiohttp import BodyPartReader, web
 from aiohttp.http import HttpProcessingError
+from msgspec.structs import replace
 
 from layerpool.environment import get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.collector import delete_file
+from layerpool.gateway.batches.creations import Creations, describe_call
 from layerpool.gateway.batches.layout import Content, FileRecord
 from layerpool.gateway.batches.pages import ExpiresAfter, create_page
 from layerpool.gateway.batches.parts import PART_BYTES, read_content
+from layerpool.gateway.batches.space import FileSpace
 from layerpool.gateway.batches.upload import Upload, check_file_size
 from layerpool.gateway.bodies import BODY_TIMEOUT_S
 from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields, create_json_response
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.gateway.requests.generation import GenerationContext
 from layerpool.ledger.retention import Retention
 from layerpool.models.interface import JsonObject
 from layerpool.settings import PoolSettings
-from layerpool.store.interface import Store
 
 MAX_KEY_UPLOAD_COUNT = 4  # that a gateway reads at once; each holds up to about 20 MB
 MAX_FORM_BYTES = 2**16  # of all but the file
@@ -85,8 +89,13 @@ async def _read_field(part: BodyPartReader) -> str:
 
 
 class FilesApi:
-    def __init__(self, store: Store, api_keys: ApiKeys, settings: PoolSettings) -> None:
-        self._store = store
+    def __init__(
+        self, context: GenerationContext, api_keys: ApiKeys, settings: PoolSettings
+    ) -> None:
+        self._store = context.store
+        self._backend = context.backend
+        self._space = FileSpace(context.store)
+        self._creations = Creations(context.store)
         self._api_keys = api_keys
         self._retention_s = Retention.from_settings(settings).background_s
         self._commit_lock = asyncio.Lock()
@@ -112,15 +121,27 @@ class FilesApi:
         if request.content_type != "multipart/form-data":
             raise ParameterError("body", "must be multipart/form-data with `purpose` and `file`")
         check_file_size((request.content_length or 0) - MAX_FORM_BYTES)
-        upload = Upload(self._store, self._commit_lock)
+        key_id, arrival_s = request[API_KEY].id, self._backend.get_unix_time_s()
+        upload = Upload(self._store, self._space, key_id, self._commit_lock)
         try:
-            async with self._upload_semaphores[request[API_KEY].id]:
+            async with self._upload_semaphores[key_id]:
                 record = await self._read_form(request, upload)
-            await upload.publish_file(record)
-        except BaseException:
+            content_digest = upload.validator.content_hash.digest()
+            parameters = content_digest, record.filename, record.retention_s
+            call = describe_call(request, parameters, arrival_s)
+            record = await self._creations.create_once(
+                key_id,
+                call,
+                partial(self._read_files, key_id),
+                partial(upload.prepare_file, replace(record, call=call)),
+            )
+        finally:
             await asyncio.shield(upload.discard_parts())
-            raise
         return create_json_response(_describe_file(record))
+
+    async def _read_files(self, key_id: str) -> list[FileRecord]:
+        prefix = layout.get_file_key(key_id, "")
+        return list((await layout.read_values(self._store, prefix, FileRecord)).values())
 
     async def _read_form(self, request: web.Request, upload: Upload) -> FileRecord:
         fields: dict[str, str] = {}
@@ -135,7 +156,7 @@ class FilesApi:
                     raise ParameterError(str(part.name), "occurs twice")
                 if part.name == "file":
                     filename = (part.filename or filename).encode(errors="replace").decode()
-                    content = await upload.store_content(request[API_KEY].id, _read_chunks(part))
+                    content = await upload.store_content(_read_chunks(part))
                 else:
                     fields[str(part.name)] = await _read_field(part)
         except TimeoutError:
@@ -155,6 +176,7 @@ class FilesApi:
             filename=filename[:MAX_FILENAME_LENGTH],
             purpose="batch",
             endpoint=upload.validator.endpoint,
+            custom_id_bytes=upload.validator.custom_id_bytes,
             created_unix_s=get_unix_time_s(),
             retention_s=retention_s,
             expiry_s=await layout.read_uptime_s(self._store) + retention_s,
@@ -162,8 +184,7 @@ class FilesApi:
 
     async def _list_files(self, request: web.Request) -> web.Response:
         query = convert_fields(dict(request.query), _ListQuery, is_strict=False)
-        prefix = layout.get_file_key(request[API_KEY].id, "")
-        records = (await layout.read_values(self._store, prefix, FileRecord)).values()
+        records = await self._read_files(request[API_KEY].id)
         files = [
             _describe_file(record) for record in records if query.purpose in (None, record.purpose)
         ]

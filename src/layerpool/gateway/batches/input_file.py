@@ -10,8 +10,7 @@ from collections.abc import AsyncIterator
 from layerpool.gateway.batches.layout import BatchRecord
 from layerpool.gateway.batches.lines import Line, LineSplitter, parse_envelope
 from layerpool.gateway.batches.parts import read_content
-from layerpool.store.etcd_client import CorruptValueError
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import DamagedValueError, Store, StoreUnavailableError
 
 GROUP_LINE_COUNT, GROUP_CHARACTER_COUNT = 32, 2**16  # of the lines that are prepared together
 
@@ -20,7 +19,7 @@ logger = logging.getLogger(__name__)
 
 def is_outage(error: Exception) -> bool:
     """Return whether a retry can end `error`. Any other error fails the line that has raised it."""
-    return isinstance(error, StoreUnavailableError) and not isinstance(error, CorruptValueError)
+    return isinstance(error, StoreUnavailableError) and not isinstance(error, DamagedValueError)
 
 
 async def read_line_groups(store: Store, batch: BatchRecord) -> AsyncIterator[list[Line]]:

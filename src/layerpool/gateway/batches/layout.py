@@ -18,10 +18,11 @@ from layerpool.store.interface import Store
 
 FILE_PREFIX = "files/records/"  # followed by the API key's id, as is `BATCH_PREFIX`
 PART_PREFIX = "files/parts/"
-UPLOAD_PREFIX = "files/uploads/"  # the part count of each upload in progress
+UPLOAD_PREFIX = "files/uploads/"  # the `Content` of each upload in progress, by key id
 GARBAGE_PREFIX = "files/garbage/"  # the part count of each file whose parts must be deleted
 BATCH_PREFIX = "batches/records/"
 TICKET_PREFIX = "batches/unfinished/"
+CREATION_PREFIX = "creations/"  # by key id; each of its new files and batches changes the revision
 
 API_BY_ENDPOINT: dict[str, Api] = {
     "/v1/chat/completions": "chat",
@@ -32,7 +33,7 @@ API_BY_ENDPOINT: dict[str, Api] = {
 BatchStatus = Literal["validating", "in_progress", "completed", "cancelled", "expired", "failed"]
 WaitReason = Literal["workers", "daily_token_limit", "store_full"]
 
-MIN_FILE_BYTES = 2**14  # what each file counts at least, which bounds the number of a key's files
+BATCH_RECORD_BYTES = 1024  # without its metadata
 
 _ID_PATTERN = re.compile("(file-|batch_)[0-9a-f]{32}")
 
@@ -49,6 +50,15 @@ class Content(msgspec.Struct, frozen=True, array_like=True):
     stored_bytes: int = 0  # after compression
 
 
+class Call(msgspec.Struct, frozen=True, array_like=True):
+    """The HTTP request that has created a file or a batch."""
+
+    digest: bytes  # of its parameters and its content
+    arrival_unix_s: float
+    proxy_request_id: str  # empty without a proxy
+    is_retry: bool
+
+
 class FileRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Immutable. A file exists while the store has its record."""
 
@@ -58,6 +68,8 @@ class FileRecord(msgspec.Struct, frozen=True, kw_only=True):
     filename: str
     purpose: Literal["batch", "batch_output"]
     endpoint: str = ""  # the `url` of all lines of an input file
+    custom_id_bytes: int = 0  # of all lines of an input file
+    call: Call | None = None
     created_unix_s: float  # for display only
     retention_s: float
     expiry_s: float  # on the ledger's uptime clock
@@ -69,6 +81,7 @@ class Ticket(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = 1
     key_id: str
     input_file_id: str
+    error_bytes: int = 0  # reserved for the error file
     cancelling_unix_s: float | None = None
 
 
@@ -90,6 +103,7 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
     model_name: str
     model_id: str
     secret: bytes  # gives each line its request id and its default seed
+    call: Call | None = None
     input: Content
     output: Content
     errors: Content
@@ -120,6 +134,9 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
     def results(self) -> tuple[Content, Content]:
         return self.output, self.errors
 
+    def estimate_size(self) -> int:
+        return BATCH_RECORD_BYTES + len(msgspec.msgpack.encode(self.metadata))
+
 
 def create_object_id(prefix: Literal["file-", "batch_"]) -> str:
     """Return a new id that starts with `prefix`.
@@ -135,6 +152,10 @@ def get_file_key(key_id: str, file_id: str) -> str:
 
 def get_batch_key(key_id: str, batch_id: str) -> str:
     return f"{BATCH_PREFIX}{key_id}/{batch_id}"
+
+
+def get_upload_key(key_id: str, file_id: str) -> str:
+    return f"{UPLOAD_PREFIX}{key_id}/{file_id}"
 
 
 def get_part_key(file_id: str, part_index: int) -> str:
@@ -188,17 +209,6 @@ async def read_batch(store: Store, key_id: str, batch_id: str) -> BatchRecord:
 async def read_unfinished_batches(store: Store, key_id: str) -> list[BatchRecord]:
     batches = await read_values(store, get_batch_key(key_id, ""), BatchRecord)
     return [batch for batch in batches.values() if not batch.has_ended]
-
-
-async def measure_key_bytes(store: Store, key_id: str) -> int:
-    """Return the stored size of the key's files, with those of its unfinished batches."""
-    batches = await read_unfinished_batches(store, key_id)  # first, since their end creates files
-    files = await read_values(store, get_file_key(key_id, ""), FileRecord)
-    contents = {
-        content.file_id: content for batch in batches for content in (batch.input, *batch.results)
-    }
-    contents |= {file_id: record.content for file_id, record in files.items()}
-    return sum(max(content.stored_bytes, MIN_FILE_BYTES) for content in contents.values())
 
 
 async def read_values(store: Store, prefix: str, value_type: type[T]) -> dict[str, T]:

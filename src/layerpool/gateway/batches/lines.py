@@ -102,6 +102,8 @@ class FileValidator:
 
     def __init__(self) -> None:
         self.endpoint = ""
+        self.custom_id_bytes = 0
+        self.content_hash = hashlib.blake2b(digest_size=16)
         self._splitter = LineSplitter()
         self._numbers: dict[bytes, int] = {}  # of the lines, by the digest of their `custom_id`
 
@@ -111,6 +113,7 @@ class FileValidator:
 
     def validate_data(self, data: bytes) -> None:
         """Validate the lines that `data` completes. `data` is as for `LineSplitter.split_data`."""
+        self.content_hash.update(data)
         for line in self._splitter.split_data(data):
             self._validate_line(line)
         if not (data or self.line_count):
@@ -134,7 +137,8 @@ class FileValidator:
             raise LineError(line.number, f"body: {error}") from None
         if is_streamed:
             raise LineError(line.number, "body.stream must be false or absent in a batch")
-        digest = hashlib.blake2b(envelope.custom_id.encode(), digest_size=16).digest()
+        self.custom_id_bytes += len(custom_id := envelope.custom_id.encode())
+        digest = hashlib.blake2b(custom_id, digest_size=16).digest()
         if (number := self._numbers.setdefault(digest, line.number)) != line.number:
             problem = f"custom_id {envelope.custom_id[:100]!r} is also that of line {number}"
             raise LineError(line.number, problem, "duplicate_custom_id")

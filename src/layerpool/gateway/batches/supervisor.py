@@ -72,6 +72,7 @@ class BatchSupervisor:
                     if batch_id not in tickets:
                         tasks.start_task(self._finish_batch(service, feeder, tickets, batch_id))
                     tickets[batch_id] = msgspec.msgpack.decode(entry.value, type=Ticket)
+            service.ledger.space.error_file_bytes = sum(x.error_bytes for x in tickets.values())
             await watch.wait_for_change(TICKET_INTERVAL_S)
 
     async def _finish_batch(

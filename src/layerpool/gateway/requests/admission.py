@@ -26,7 +26,7 @@ from layerpool.gateway.requests.records import ID_PREFIXES, Api, RequestRecord
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.accounts import get_key_queue_limit
 from layerpool.models.interface import JsonObject, Model
-from layerpool.protocol.ledger import Admit, NewChoice, Usage
+from layerpool.protocol.ledger import LOGPROB_BYTES, TOKEN_ID_BYTES, Admit, NewChoice, Usage
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.fair_executor import FairExecutor
 
@@ -200,7 +200,8 @@ def create_choice(record: RequestRecord, value: bytes, pipeline_id: int | None) 
     request = record.request
     prompt_count = len(request.prompt_token_ids) if record.is_first_of_prompt else 0
     usage = Usage(int(record.choice_index == 0), prompt_count)
-    return NewChoice(request.request_id, value, request.max_tokens, usage, pipeline_id)
+    token_bytes = TOKEN_ID_BYTES + LOGPROB_BYTES * (request.values_per_token - 1)
+    return NewChoice(request.request_id, value, request.max_tokens, usage, pipeline_id, token_bytes)
 
 
 def encode_records(admission: Admission, model: Model) -> list[tuple[RequestRecord, bytes]]:

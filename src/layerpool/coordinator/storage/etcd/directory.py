@@ -11,12 +11,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from layerpool.coordinator.storage.etcd.recovery import ClusterIdentity, History, LogCopy
+from layerpool.desktop.disk import check_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.files import Document, read_document, sync_directory, write_document
 from layerpool.store.etcd_database import CorruptDatabaseError, DatabaseSummary, read_database
 from layerpool.store.etcd_log import CorruptLogError, fork_log, list_log_files, read_log_tail
 
 REQUIRED_FREE_BYTES = 150_000_000  # etcd preallocates two log files of 64 MB
+WAL_SEGMENT_BYTES = 64_000_000
 HISTORY_FILE_NAME = "history.json"
 # etcd may apply an entry before it has logged it. A recovery's own entries cover this many.
 MAX_UNLOGGED_ENTRY_COUNT = 2
@@ -82,10 +84,14 @@ class EtcdDirectory:
             return Inspection(copy, None, str(error))
         return Inspection(LogCopy(history, position), database)
 
+    def check_free_space(self) -> None:
+        """Raise `DiskError` unless a replacement has space for its log. etcd must be stopped."""
+        self._delete_preallocated_files()
+        check_directory(self._path.parent, REQUIRED_FREE_BYTES)
+
     def begin_replacement(self) -> None:
         self._path.mkdir(mode=0o700, exist_ok=True)
-        for path in self._path.glob("member/wal/*.tmp"):  # preallocated and empty
-            path.unlink()
+        self._delete_preallocated_files()
         self._rename_directory(self._path, self._previous_path)
 
     def begin_recovery(self) -> None:
@@ -126,6 +132,10 @@ class EtcdDirectory:
         if self._previous_path.exists():
             _delete_directory(self._path)
             self._rename_directory(self._previous_path, self._path)
+
+    def _delete_preallocated_files(self) -> None:
+        for path in self._path.glob("member/wal/*.tmp"):
+            path.unlink()
 
     def _rename_directory(self, source: Path, target: Path) -> None:
         source.rename(target)

@@ -13,10 +13,11 @@ import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from layerpool.coordinator.storage.etcd.directory import REQUIRED_FREE_BYTES
+from layerpool.coordinator.storage.etcd.directory import REQUIRED_FREE_BYTES, WAL_SEGMENT_BYTES
+from layerpool.coordinator.storage.etcd.disk_quota import measure_disk
 from layerpool.coordinator.storage.etcd.member import EtcdMember
 from layerpool.desktop.disk import DiskError, check_directory
-from layerpool.store.capacity import MAX_QUOTA_BYTES
+from layerpool.store.capacity import MAX_QUOTA_BYTES, QUOTA_FRACTIONS
 from layerpool.store.etcd_client import (
     CALL_TIMEOUT_S,
     WRITE_HEDGE_DELAYS_S,
@@ -41,11 +42,11 @@ MAX_BLOCKING_BYTES = 200_000_000
 LOCK_KEY = "maintenance/defragmentation"
 
 MAX_WAL_COUNT = 2  # etcd's --max-wals
-WAL_SEGMENT_BYTES = 64_000_000
 PADDING_BYTES = 2**18
 PADDING_DELAY_S = 0.05
 # After this many entries, etcd has written a snapshot, and dropped earlier entries from its memory.
 RETAINED_ENTRY_COUNT = 6_100
+SNAPSHOT_ENTRY_COUNT = 1_100  # etcd deletes only log files that precede its last snapshot
 CONCURRENT_ENTRY_COUNT = 4
 
 logger = logging.getLogger(__name__)
@@ -60,7 +61,7 @@ class EtcdMaintenance:
         self._wal_directory = member.process.directory / "member" / "wal"
         self._client = EtcdClient(lambda: [url], member.process.client_context)
         self._quota_bytes: int | None = None
-        self._next_compaction_s = 0.0
+        self._next_compaction_s = self._next_relief_s = 0.0
         self._next_erasure_s = time.monotonic() + ERASURE_INTERVAL_S
         self._old_wal_path: Path | None = None  # the newest file at the previous erasure
 
@@ -75,6 +76,7 @@ class EtcdMaintenance:
             try:
                 self._old_wal_path = self._old_wal_path or max(self._list_wal_files(), default=None)
                 await self._enforce_quota()
+                await self._relieve_disk()
                 if time.monotonic() >= self._next_erasure_s:
                     await self.erase_deleted_values()
             except (StoreUnavailableError, DiskError, OSError) as error:
@@ -144,6 +146,20 @@ class EtcdMaintenance:
                 )
         if file_bytes < quota_bytes:
             await self._clear_alarms()
+
+    async def _relieve_disk(self) -> None:
+        """Drop the history and old log files early, if they bring a small disk near its limits."""
+        if time.monotonic() < self._next_relief_s:
+            return
+        disk = await asyncio.to_thread(measure_disk, self._member.process.directory)
+        _, used_bytes = await self._read_sizes()
+        if used_bytes / QUOTA_FRACTIONS["batch_line"] < disk.quota_bytes:
+            return
+        self._next_relief_s = time.monotonic() + COMPACTION_INTERVAL_S
+        if disk.quota_bytes < MAX_QUOTA_BYTES:
+            await self._compact_history()
+            if len(self._list_wal_files()) > MAX_WAL_COUNT:
+                await self._append_empty_entries(SNAPSHOT_ENTRY_COUNT)
 
     async def _clear_alarms(self) -> None:
         """Clear those of all members: ids change at a rejoin, and a full member raises its own."""
@@ -239,7 +255,10 @@ class EtcdMaintenance:
                 break
             await self._append_entry(PADDING_BYTES)
             await asyncio.sleep(PADDING_DELAY_S)
-        for _ in range(RETAINED_ENTRY_COUNT // CONCURRENT_ENTRY_COUNT):
+        await self._append_empty_entries(RETAINED_ENTRY_COUNT)
+
+    async def _append_empty_entries(self, entry_count: int) -> None:
+        for _ in range(entry_count // CONCURRENT_ENTRY_COUNT):
             await run_concurrently(*(self._append_entry(0) for _ in range(CONCURRENT_ENTRY_COUNT)))
 
     def _list_wal_files(self) -> list[Path]:

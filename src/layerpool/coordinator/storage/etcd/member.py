@@ -23,7 +23,6 @@ from layerpool.coordinator.storage.beacon import Beacon
 from layerpool.coordinator.storage.etcd.admin import EtcdAdmin
 from layerpool.coordinator.storage.etcd.append_stream import reset_stalled_stream_forever
 from layerpool.coordinator.storage.etcd.directory import (
-    REQUIRED_FREE_BYTES,
     EtcdDirectory,
     Inspection,
 )
@@ -66,7 +65,7 @@ from layerpool.coordinator.storage.etcd.verification import (
     get_summary_page,
     verify_source,
 )
-from layerpool.desktop.disk import DiskError, check_directory, describe_disk_error
+from layerpool.desktop.disk import DiskError, describe_disk_error
 from layerpool.errors import LayerpoolError
 from layerpool.security.authority import PoolAuthority
 from layerpool.security.interface import PeerIdentity
@@ -403,7 +402,7 @@ class EtcdMember:
         return None
 
     async def _create_cluster(self) -> None:
-        check_directory(self._data_directory, REQUIRED_FREE_BYTES)
+        self._directory.check_free_space()
         cluster = ClusterIdentity(0, secrets.token_hex(8), (self._name,))
         await asyncio.to_thread(self._directory.begin_replacement)
         await self._starter.start_alone(cluster.cluster_token, is_recovery=False)
@@ -416,7 +415,7 @@ class EtcdMember:
         copy, database, _ = self._inspection
         assert copy is not None and database is not None
         if not self._failure_count:  # after one failure, any member with an equal log is preferred
-            check_directory(self._data_directory, REQUIRED_FREE_BYTES)
+            self._directory.check_free_space()
         try:
             await verify_source(self._peer_list, database, reports)
             self._verified_copy = copy
@@ -510,7 +509,7 @@ class EtcdMember:
                 "and restart; until then this coordinator keeps its log and does not vote"
             )
             return False
-        check_directory(self._data_directory, REQUIRED_FREE_BYTES)
+        self._directory.check_free_space()
         self._stop_id = None
         await asyncio.to_thread(self._directory.begin_replacement)
         try:
