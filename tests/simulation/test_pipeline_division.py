@@ -6,7 +6,7 @@ import pytest
 
 from layerpool.coordinator.leadership.division import LayoutManager
 from layerpool.leader.takeover import Takeover
-from layerpool.planner.division.layout import ABSENCE_TIMEOUT_S, RESTART_TIMEOUT_S
+from layerpool.planner.division.membership import ABSENCE_TIMEOUT_S, RESTART_TIMEOUT_S
 from layerpool.protocol.measurements import LayerCost
 from layerpool.simulation.clock import InvariantError
 from layerpool.worker.weights.download import WeightClient

@@ -64,6 +64,8 @@ class PipelineMembers(msgspec.Struct, frozen=True):
     nodes: tuple[str, ...]
     leaving_nodes: tuple[str, ...] = ()  # subset of `nodes` to evacuate for another pipeline
     is_dissolving: bool = False  # takes no new requests; removed once it has none
+    # The next pipeline of each leaving node, or of each node if it dissolves. It may not exist yet.
+    destinations: dict[str, int] = {}
 
 
 class PoolLayout(msgspec.Struct, frozen=True, kw_only=True):

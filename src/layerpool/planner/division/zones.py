@@ -45,6 +45,7 @@ class Zones:
     ) -> None:
         self._manifest, self._nodes, self._pipelines = manifest, nodes, pipelines
         self._useful = [view for name, view in nodes.items() if speeds[name] > 0]
+        self._home_zones: list[str] = []  # if empty, any zone can be a pipeline's home
         self._switches = {view.switch for view in self._useful}
         if len(self._switches) == 1:
             self._switches = set()
@@ -62,9 +63,12 @@ class Zones:
         return switch if switch in self._switches else SHARED_ZONE
 
     def find_home(self, members: Iterable[str]) -> str:
-        """Return the zone of a pipeline: that of most of its present `members`."""
+        """Return the zone of a pipeline: that of most of its present `members`.
+
+        A fixed count is divided among some zones, and every pipeline counts for one of them.
+        """
         counts = Counter(self.get_zone(name) for name in members if name in self._nodes)
-        return max(sorted(counts), key=counts.__getitem__, default=SHARED_ZONE)
+        return max(self._home_zones or sorted(counts), key=counts.__getitem__, default=SHARED_ZONE)
 
     def _count_pipelines(self) -> dict[str, int]:
         """Keep each zone's present number while its nodes support no more, and not far fewer."""
@@ -109,6 +113,7 @@ class Zones:
         for view in self._useful:
             if (zone := self.get_zone(view.name)) in zone_speeds:
                 zone_speeds[zone] += speeds[view.name]
+        self._home_zones = list(zone_speeds)
         homes, counts = Counter(map(self.find_home, self._pipelines)), self.counts
         counts |= {zone: max(homes[zone], 1) for zone in zone_speeds}
         while sum(counts.values()) < total_count:
