@@ -78,6 +78,8 @@ The pool of 120 was not simulated: it needs hours. One pipeline's share of it wa
 the cost and outputs of half the length. Its `work_ratio` was 1.17, and 1.01 after the last drain; the longest pause was 2.5 s. That leaves out the routing
 between pipelines, and pipelines that lose more than their share.
 
+[division-convergence.md](division-convergence.md) describes how these rules are kept from undoing each other.
+
 ## Details that the manual omits
 
 These describe commit b6cd5673, unless they name a release.

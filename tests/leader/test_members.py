@@ -37,7 +37,9 @@ class ScriptedPipeline:
             }
             for name in names
         }
-        self.table = MemberTable(0.7, lambda sizes: len(sizes) > 1, lambda member: frozenset())
+        self.table = MemberTable(
+            0.7, lambda sizes: len(sizes) > 1, lambda member: frozenset(), lambda name: False
+        )
         self.table.token_gap_s = 0.7
         self.round_trips_s = {}
         self._requests, self._results = [], []

@@ -55,7 +55,12 @@ class TwoMembers:
         (stream,) = start_streams(pipeline, 1, prompt_length=2000, max_tokens=100)
         self.now_s, self.entry_count = 0.0, stream.committed_length
         self.epochs = EpochManager(Stamp("pool", 0, 0, "leader", 1), None)
-        self.members = MemberTable(1000.0, lambda members: True, self.epochs.get_pinned_layers)
+        self.members = MemberTable(
+            1000.0,
+            lambda members: True,
+            self.epochs.get_pinned_layers,
+            self.epochs.is_planned_owner,
+        )
         self.views = ViewTable(
             LAYER_COUNT, pipeline.scheduler, self.epochs, lambda: self.members.drained_names
         )

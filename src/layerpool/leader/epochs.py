@@ -131,6 +131,10 @@ class EpochManager:
         self.last_plan, self.last_change_s = plan, now_s
         return plan
 
+    def is_planned_owner(self, name: str) -> bool:
+        """Return whether the last stored plan decodes on that node, even in an earlier process."""
+        return any(stage.node == name for stage in self.stages)
+
     def get_pinned_layers(self, member: Member, route: Route | None = None) -> frozenset[int]:
         plans = [*self.live_plans, *filter(None, [self.pending_plan])]
         return get_owned_layers(plans, member.name, member.incarnation, route)

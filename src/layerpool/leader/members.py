@@ -167,6 +167,7 @@ class MemberTable:
         failure_timeout_s: float,
         can_hold_model: Callable[[list[Member]], bool],
         get_pinned_layers: Callable[[Member], frozenset[int]],
+        is_planned_owner: Callable[[str], bool],
     ) -> None:
         self.connected: dict[str, Member] = {}
         self.records: dict[str, FailureRecord] = {}
@@ -177,6 +178,7 @@ class MemberTable:
         self._failure_timeout_s = failure_timeout_s
         self._can_hold_model = can_hold_model
         self._get_pinned_layers = get_pinned_layers
+        self._is_planned_owner = is_planned_owner
 
     # Heartbeats.
 
@@ -414,8 +416,14 @@ class MemberTable:
         """Return whether the member is out of service until its drain or its pause ends."""
         if not self.is_draining(member):
             return False
+        if self._is_drain_pending(member) and not member.report.is_paused:
+            return False  # it may load its layers again
         # The planner releases its last copies of a cache once other nodes have them.
         return member.report.is_stopped or not (self._runs_layers(member) or member.holdings)
+
+    def _is_drain_pending(self, member: Member) -> bool:
+        """An administrator's drain ends only with a stored plan that does not need the node."""
+        return member.name in self.drained_names and self._is_planned_owner(member.name)
 
     def list_stopped_owners(self) -> list[Member]:
         """Return the owners whose pause has timed out. They can still send their cache."""
@@ -448,9 +456,10 @@ class MemberTable:
         if member.liveness is Liveness.SUSPECT:
             explanation = f"{member.name} sends no heartbeats, but its host acknowledges packets"
         is_cache_source = bool(member.report.owned_layers and member.holdings)  # after its stop
+        is_needed = is_cache_source or self._is_drain_pending(member)
         return MemberHealth(
             has_timed_out=member.has_timed_out,
-            is_drained=self.is_drained(member) and not is_cache_source,
+            is_drained=self.is_drained(member) and not is_needed,
             is_excluded=is_excluded,
             is_isolated=record.exclusion is Exclusion.ISOLATED,
             explanation=explanation,

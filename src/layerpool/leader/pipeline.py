@@ -81,6 +81,7 @@ class PipelineController:
             settings.failure_timeout_s,
             self.placement.can_hold_model,
             self.epochs.get_pinned_layers,
+            self.epochs.is_planned_owner,
         )
         reconciler = Reconciler(manifest, self.scheduler, self.epochs, self.members, views)
         capacity = CapacityTracker(

@@ -132,6 +132,7 @@ class Reconciler:
             member
             for member, _ in members.list_excluded_members()
             if members.is_draining(member) and not members.is_healthy(member)
+            if not self._epochs.is_planned_owner(member.name)  # its return may end the outage
         )
 
     def _complete_holdings(

@@ -114,7 +114,8 @@ def _get_live_state(
         return "origin"
     if node.drain_reasons:
         # Only the leader knows that no plan which is being written gives layers to the node.
-        is_drained = health.is_drained if health else not node.owned_layers
+        may_be_needed = "administrator" in node.drain_reasons and node.pipeline_id is not None
+        is_drained = health.is_drained if health else not (node.owned_layers or may_be_needed)
         # `owned_layers` is unknown until the first report of a new session.
         return "drained" if is_drained and session.report else "draining"
     if health and health.is_excluded:

@@ -17,7 +17,7 @@ class Membership:
     """A pipeline that only `members` has dissolves. One that only `target` has is being formed.
 
     With constant inputs, only `adopt_if_cheaper` changes `target`. So its cost never rises, no
-    target recurs, and the layout converges (journal/pool-division.md).
+    target recurs, and the layout converges (journal/division-convergence.md).
     """
 
     def __init__(
