@@ -29,7 +29,7 @@ class ScriptedPipeline:
                 "usable_memory_bytes": 10**9,
                 "is_paused": False,
                 "is_stopped": False,
-                "memory_fault_count": 0,
+                "has_faulty_memory": False,
                 "sleep_s": 0.0,
                 "is_link_full": False,
                 "sent_microbatch_counts": {},
