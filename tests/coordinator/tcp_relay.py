@@ -7,7 +7,8 @@ import contextlib
 class TcpRelay:
     """While it is cut, it holds all bytes back, as a firewall that drops packets does."""
 
-    def __init__(self, target_port):
+    def __init__(self, target_port, address=("127.0.0.1", 0)):
+        self._address = address
         self._target_port = target_port
         self._is_connected = asyncio.Event()
         self._is_connected.set()
@@ -15,7 +16,7 @@ class TcpRelay:
 
     async def __aenter__(self):
         self._loop = asyncio.get_running_loop()
-        self._server = await asyncio.start_server(self._start_relay, "127.0.0.1", 0)
+        self._server = await asyncio.start_server(self._start_relay, *self._address)
         self.port = self._server.sockets[0].getsockname()[1]
         return self
 

@@ -20,9 +20,9 @@ def create_state(pipeline_count, ledger_name):
 
 @pytest.mark.parametrize(("ledger_name", "expected_name"), [("c", "c"), (None, "a")])
 def test_coordinator_of_the_ledger_leads_fewer_pipelines(ledger_name, expected_name):
-    counts = Counter(create_state(14, ledger_name).assign_leaders(NAMES).values())
+    counts = Counter(create_state(14, ledger_name).assign_leaders(lambda _: NAMES).values())
     assert counts == dict.fromkeys(NAMES, 4) | {expected_name: 2}
 
 
 def test_small_pool_ignores_the_ledger():
-    assert create_state(4, "a").assign_leaders(NAMES) == dict(enumerate(NAMES))
+    assert create_state(4, "a").assign_leaders(lambda _: NAMES) == dict(enumerate(NAMES))

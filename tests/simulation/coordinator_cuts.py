@@ -7,6 +7,8 @@ from layerpool.simulation.store import STORE_HOST
 from tests.simulation.machines import CoordinatorMachine
 from tests.simulation.test_planned_moves import ScriptedPool
 
+SETTLE_TIME_S = 15
+
 
 class ReplicatedPool(ScriptedPool):
     def __init__(self, slot_counts, coordinator_count, **settings):
@@ -50,6 +52,19 @@ class ReplicatedPool(ScriptedPool):
 
     def find_ledger_host(self):
         return next(machine for machine in self.coordinators if machine.ledger)
+
+    def arrange_roles(self, role):
+        """Return a coordinator that is only the "ledger", only a "leader", or "both"."""
+        host = self.find_ledger_host()
+        others = [machine for machine in self.coordinators if machine is not host]
+        if (role == "both") != bool(host.leaders):
+            servers = others if role == "both" else [host]
+            self.cut_connections([(x.name, y.name) for x in self.workers for y in servers])
+            self.run_for(SETTLE_TIME_S)
+            self.restore_connections()
+        self.run_for(SETTLE_TIME_S)
+        assert host.ledger and (role == "both") == bool(host.leaders)
+        return next(machine for machine in others if machine.leaders) if role == "leader" else host
 
     def _advance_clock(self):
         self.checker.record_fault()  # a cut justifies refusals

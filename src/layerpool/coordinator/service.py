@@ -11,6 +11,7 @@ from layerpool.coordinator.leadership.division import LayoutManager
 from layerpool.coordinator.leadership.ledger_host import LedgerHost
 from layerpool.coordinator.leadership.peers import PeerLinks
 from layerpool.coordinator.leadership.pipeline import Gateway, PipelineLeader
+from layerpool.coordinator.leadership.roles import RoleTracker, publish_reachability_forever
 from layerpool.coordinator.leadership.search_budget import SearchBudget
 from layerpool.coordinator.membership.node_directory import NodeDirectory
 from layerpool.coordinator.membership.switch_survey import SwitchSurveyor
@@ -43,11 +44,14 @@ from layerpool.coordinator.storage.control_state import (
     CONTROL_PREFIX,
     COORDINATOR_PREFIX,
     DRAINED_PREFIX,
+    LEDGER_KEY,
     POOL_LIMITS_KEY,
     REBALANCING_DISABLED_KEY,
     ControlState,
+    Reachability,
     decode_control_state,
     format_claim,
+    get_claim_holder,
     get_leader_key,
     get_plan_prefix,
 )
@@ -110,7 +114,6 @@ MONITOR_INTERVAL_S = 1.0
 MEMBER_WAIT_S = 0.3
 SLOW_MEMBER_WAIT_S = 2.0  # replaces MEMBER_WAIT_S if a member had a long report interval
 REFUSAL_CACHE_S_PER_WORKER = 0.0005  # bounds the share of time that refusals describe the pool
-ISOLATION_TIMEOUT_S = 3.0
 RELEASE_DELAY_S = 5.0
 """Within this time each leader has either seen a new layout or lost its lease.
 
@@ -157,10 +160,12 @@ class Coordinator:
             store, COORDINATOR_PREFIX + settings.name, self._address, read_lease_condition
         )
         self._state = ControlState()
+        self._roles = RoleTracker()
+        self._reachability = Reachability()  # as last described
         self._router = Router(model.manifest, settings.pool.max_waiting_requests)
         self._served_model = ServedModel(model.manifest.digest, model.tokenizer_digest)
         self._ledger_host = LedgerHost(
-            store, self._lease, self._endpoint, self._served_model, self._tasks, self._open_ledger
+            self._lease, self._endpoint, self._served_model, self._tasks, self._open_ledger
         )
         self.ledger = self._ledger_host.client
         self._directory = NodeDirectory(store)
@@ -207,7 +212,7 @@ class Coordinator:
         self._gateways: set[Gateway] = set()
         self._layer_files = LayerFileMonitor(model)
         self._has_peers = False  # another coordinator has been in the pool
-        self._started_s = self._eligible_s = self._layout_changed_s = get_time_s()
+        self._started_s = self._layout_changed_s = get_time_s()
         self._leaders_changed_s = self._refusal_expiry_s = self._started_s
         self._refusal_description: tuple[list[NodeStatus], Diagnosis | None] = [], None
         self._last_report = self._create_report()  # as last broadcast
@@ -229,6 +234,15 @@ class Coordinator:
             self._tasks.start_task(self._lease.maintain_forever())
             self._tasks.start_task(self._follow_control_state())
             self._tasks.start_task(self._send_reports())
+            self._tasks.start_task(
+                publish_reachability_forever(
+                    self._store,
+                    self._lease,
+                    self._settings.name,
+                    lambda: self._state,
+                    self._describe_reachability,
+                )
+            )
             self._tasks.start_task(self._maintain_layout())
             self._tasks.start_task(self._surveyor.maintain_forever(self._is_manager))
             self._tasks.start_task(self._monitor_pool())
@@ -377,7 +391,7 @@ class Coordinator:
             outage=outage,
             warnings=warnings,
             is_admitting=self.is_admitting(),
-            ledger=self._state.ledger[0].rpartition(" ")[0] if self._state.ledger else None,
+            ledger=get_claim_holder(self._state.ledger[0]) if self._state.ledger else None,
             is_inferring_switches=self._surveyor.is_survey_due(),
             first_token_wait=sum_first_token_waits(self._list_reports()),
         )
@@ -578,16 +592,17 @@ class Coordinator:
 
     # Leadership.
 
-    def _get_eligible_coordinators(self) -> list[str]:
-        """Leave out coordinators that reach the store but few of the workers."""
-        counts = {name: report.worker_count for name, report in self._peers.get_reports().items()}
-        counts[self._settings.name] = self._workers.count_responsive_sessions()
-        max_count = max(counts.values())
-        return [
-            name
-            for name in self._state.coordinators
-            if 2 * counts.get(name, max_count) >= max_count
-        ]
+    def _describe_reachability(self) -> Reachability:
+        workers, incomplete_ids = self._workers.list_reachable_names(), set()
+        for pipeline_id, members in self._state.layout.pipelines.items():
+            is_incomplete = pipeline_id in self._reachability.incomplete_pipeline_ids
+            if leader := self._leaders.get(pipeline_id):
+                is_incomplete = leader.describe_load().load.state == "insufficient_memory"
+            if is_incomplete and not workers.issuperset(members.nodes):
+                incomplete_ids.add(pipeline_id)
+        silent_peers = self._peers.detect_silent_peers()
+        self._reachability = Reachability(workers, silent_peers, frozenset(incomplete_ids))
+        return self._reachability
 
     async def _follow_control_state(self) -> None:
         watch = self._store.watch_prefix(CONTROL_PREFIX)
@@ -602,7 +617,7 @@ class Coordinator:
                 self._state = state
                 self._apply_control_state(state)
                 if self._lease.is_valid(lease_id):
-                    await self._ledger_host.update_claim(state, lease_id)
+                    await self._update_ledger_claim(state, lease_id)
                     await self._update_leaderships(state, lease_id)
             await watch.wait_for_change(CONTROL_INTERVAL_S)
 
@@ -612,6 +627,7 @@ class Coordinator:
         self._directory.drained_nodes = state.drained_nodes
         self._workers.switch_map = state.switch_map
         self._workers.announce_pool_limits(state.pool_limits)
+        self._roles.apply_control_state(state)
         self._peers.update_peers(state.coordinators, state.registration_revisions)
         self._ledger_host.apply_control_state(state)
         self._has_peers |= bool(state.coordinators.keys() - {self._settings.name})
@@ -640,28 +656,45 @@ class Coordinator:
             {name for name, key in self._pipeline_ids.items() if key in foreign_ids}
         )
 
+    async def _update_ledger_claim(self, state: ControlState, lease_id: int) -> None:
+        name = self._settings.name
+        if state.ledger is None:
+            if self._roles.candidates.get("ledger", [])[:1] == [name]:
+                await self._claim_role(LEDGER_KEY, lease_id)
+        elif state.ledger[0] == format_claim(name, lease_id) and self._roles.decide_resignation(
+            "ledger", state.ledger
+        ):
+            logger.warning("giving up the request ledger: more gateways reach another coordinator")
+            self._ledger_host.resign_claim(state.ledger)
+            await self._store.commit({}, [LEDGER_KEY], {LEDGER_KEY: state.ledger[1]})
+
     async def _update_leaderships(self, state: ControlState, lease_id: int) -> None:
-        name, now_s = self._settings.name, get_time_s()
-        claim = format_claim(name, lease_id)
-        eligible = self._get_eligible_coordinators()
-        if name in eligible:
-            self._eligible_s = now_s
-        for pipeline_id, (other_claim, revision) in state.leaders.items():
-            if other_claim != claim:
+        name = self._settings.name
+        for pipeline_id, (claim, revision) in state.leaders.items():
+            if claim != format_claim(name, lease_id):
                 continue
-            is_isolated = now_s - self._eligible_s > ISOLATION_TIMEOUT_S
-            if is_isolated or pipeline_id not in state.layout.pipelines:
+            if self._roles.decide_resignation(pipeline_id, (claim, revision)):
+                if pipeline_id in state.layout.pipelines:
+                    logger.warning(
+                        "giving up pipeline %d: more of its workers, or more gateways, reach "
+                        "another coordinator",
+                        pipeline_id,
+                    )
                 self._close_leader(pipeline_id)
                 key = get_leader_key(pipeline_id)
                 await self._store.commit({}, [key], {key: revision})
             elif pipeline_id not in self._leaders:  # the answer to the claim was lost
                 await self._start_leader(pipeline_id, lease_id, revision)
-        for pipeline_id, candidate in state.assign_leaders(eligible).items():
-            if candidate == name:
-                key = get_leader_key(pipeline_id)
-                puts = {key: claim.encode()}
-                if new_revision := await self._store.commit(puts, [], {key: 0}, lease_id):
-                    await self._start_leader(pipeline_id, lease_id, new_revision)
+        assignments = state.assign_leaders(lambda key: self._roles.candidates.get(key, []))
+        for pipeline_id, candidate in assignments.items():
+            key = get_leader_key(pipeline_id)
+            if candidate == name and (new_revision := await self._claim_role(key, lease_id)):
+                await self._start_leader(pipeline_id, lease_id, new_revision)
+
+    async def _claim_role(self, key: str, lease_id: int) -> int | None:
+        """Return the claim's revision, or None if the role has a holder."""
+        claim = format_claim(self._settings.name, lease_id)
+        return await self._store.commit({key: claim.encode()}, [], {key: 0}, lease_id)
 
     async def _open_ledger(
         self, claim: dict[str, int], is_lease_valid: Callable[[], bool]
@@ -715,7 +748,7 @@ class Coordinator:
 
     def _is_manager(self) -> bool:
         """Return whether this coordinator maintains the layout and the switch map."""
-        return self._get_eligible_coordinators()[:1] == [self._settings.name]
+        return self._roles.get_layout_manager() == self._settings.name
 
     def _has_running_requests(self) -> bool:
         return any(leader.load.running_count for leader in self._router.leaders.values())

@@ -5,9 +5,13 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Collection
-from functools import partial
 
-from layerpool.coordinator.storage.control_state import LEDGER_KEY, ControlState, format_claim
+from layerpool.coordinator.storage.control_state import (
+    LEDGER_KEY,
+    ControlState,
+    format_claim,
+    get_claim_holder,
+)
 from layerpool.coordinator.storage.lease import Lease
 from layerpool.environment import get_time_s
 from layerpool.ledger.client import LedgerClient
@@ -16,7 +20,7 @@ from layerpool.ledger.service import LedgerService
 from layerpool.protocol.ledger import GatewayHello
 from layerpool.protocol.messages import ServedModel
 from layerpool.settings import Address
-from layerpool.store.interface import Store, StoreUnavailableError
+from layerpool.store.interface import StoreUnavailableError
 from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.tasks import TaskSet, run_concurrently
@@ -33,7 +37,6 @@ logger = logging.getLogger(__name__)
 class LedgerHost:
     def __init__(
         self,
-        store: Store,
         lease: Lease,
         endpoint: Endpoint,
         model: ServedModel,
@@ -42,7 +45,6 @@ class LedgerHost:
     ) -> None:
         self.client = LedgerClient(lambda: lease.has_lapsed or self.is_unreachable)
         self.service: LedgerService | None = None  # while this coordinator runs the ledger
-        self._store = store
         self._lease = lease
         self._endpoint = endpoint
         self._model = model
@@ -50,6 +52,7 @@ class LedgerHost:
         self._open_ledger = open_ledger
         self._claim: tuple[str, int, Address | None] | None = None  # with revision and holder
         self._claim_s = get_time_s()
+        self._resigned_claim: tuple[str, int] | None = None
         self._claim_task: asyncio.Task[None] | None = None
         self._connections: set[Connection] = set()  # of other coordinators' gateways
         self._registered_names: Collection[str] = ()
@@ -69,7 +72,7 @@ class LedgerHost:
         claim: tuple[str, int, Address | None] | None = None
         if state.ledger is not None:
             value, revision = state.ledger
-            name = value.rpartition(" ")[0]
+            name = get_claim_holder(value)
             if value == format_claim(self._endpoint.name, self._lease.lease_id):
                 claim = value, revision, None
             elif name != self._endpoint.name and name in state.coordinators:
@@ -83,14 +86,9 @@ class LedgerHost:
                 follow = self._follow_claim(previous, *claim, self._lease.lease_id)
                 self._claim_task = self._tasks.start_task(follow)
 
-    async def update_claim(self, state: ControlState, lease_id: int) -> None:
-        """Claim the ledger if it has no holder and this coordinator is next.
-
-        The longest-running coordinator claims the ledger, and keeps it until its lease ends.
-        """
-        if state.ledger is None and next(iter(state.coordinators), None) == self._endpoint.name:
-            claim = format_claim(self._endpoint.name, lease_id).encode()
-            await self._store.commit({LEDGER_KEY: claim}, [], {LEDGER_KEY: 0}, lease_id)
+    def resign_claim(self, claim: tuple[str, int]) -> None:
+        """Answer nothing more under `claim`. Call this before its deletion starts a successor."""
+        self._resigned_claim = claim
 
     async def serve_gateway(self, connection: Connection) -> None:
         """Serve a gateway that has a lease in this ledger's store.
@@ -129,18 +127,20 @@ class LedgerHost:
         while True:
             try:
                 if address is None:
-                    await self._run_ledger(revision, lease_id)
+                    await self._run_ledger(value, revision, lease_id)
                 elif self._lease.is_held:
                     await self._connect_gateway(address, value)
             except (StoreUnavailableError, LedgerSupersededError, *CONNECTION_ERRORS) as error:
                 logger.debug("the connection to the request ledger has ended: %r", error)
             await asyncio.sleep(RETRY_DELAY_S)
 
-    async def _run_ledger(self, revision: int, lease_id: int) -> None:
-        if not self._lease.is_valid(lease_id):  # a restored store can reuse `revision`
+    async def _run_ledger(self, value: str, revision: int, lease_id: int) -> None:
+        def is_claim_valid() -> bool:
+            return self._lease.is_valid(lease_id) and self._resigned_claim != (value, revision)
+
+        if not is_claim_valid():  # a restored store can reuse `revision`
             return
-        is_lease_valid = partial(self._lease.is_valid, lease_id)
-        service = await self._open_ledger({LEDGER_KEY: revision}, is_lease_valid)
+        service = await self._open_ledger({LEDGER_KEY: revision}, is_claim_valid)
         logger.info("running the request ledger")
         self.service = service
         try:

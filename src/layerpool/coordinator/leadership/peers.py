@@ -29,6 +29,7 @@ RECONNECT_DELAY_S = 0.2
 LEASE_POLL_INTERVAL_S = 0.05
 REPORT_TIMEOUT_S = 1.5
 STATUS_TIMEOUT_S = 1.0
+MAX_SILENT_CHECK_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +41,7 @@ class Peer:
     connection: Connection | None = None
     report: CoordinatorReport | None = None
     reported_s: float = 0.0
+    silent_check_count: int = 0
     status_waiters: deque[asyncio.Future[StatusReply]] = field(default_factory=deque)
 
 
@@ -65,8 +67,7 @@ class PeerLinks:
     def update_peers(self, addresses: dict[str, Address], revisions: dict[str, int]) -> None:
         """Reconnect to a peer whose registration has a new revision, since it may have restarted.
 
-        A half-open connection delivers no reports until its timeout, and a peer without a report
-        counts as eligible for leadership even while it has too few workers to claim a pipeline.
+        A half-open connection delivers no reports until its timeout.
         """
         for name, peer in list(self._peers.items()):
             if addresses.get(name) != peer.address or revisions[name] != peer.registration_revision:
@@ -78,6 +79,19 @@ class PeerLinks:
 
     def get_reports(self) -> dict[str, CoordinatorReport]:
         return {name: peer.report for name, peer in self._get_live_peers() if peer.report}
+
+    def detect_silent_peers(self) -> frozenset[str]:
+        """Return the peers without a report during the last `MAX_SILENT_CHECK_COUNT` intervals.
+
+        It counts its calls instead of time, so a stall of this process makes no peer silent.
+        """
+        for peer in self._peers.values():
+            peer.silent_check_count = peer.silent_check_count + 1 if self._lease.is_held else 0
+        return frozenset(
+            name
+            for name, peer in self._peers.items()
+            if peer.silent_check_count > MAX_SILENT_CHECK_COUNT
+        )
 
     def list_weight_sources(self, layer: int) -> list[tuple[str, Address]]:
         return [
@@ -136,6 +150,7 @@ class PeerLinks:
                 elif isinstance(message, CoordinatorReport):
                     message = self._filter_report(message)
                     peer.report, peer.reported_s = message, get_time_s()
+                    peer.silent_check_count = 0
                     self._router.handle_coordinator_report(connection.send, message)
                 elif isinstance(message, StatusReply) and peer.status_waiters:
                     peer.status_waiters.popleft().set_result(message)

@@ -77,6 +77,11 @@ class WorkerSession:
             self.connection.send(ReportInterval(interval_s))
 
 
+def _compute_report_interval_s(worker_count: int) -> float:
+    period_count = worker_count / MAX_FOREIGN_REPORTS_PER_S / MIN_REPORT_INTERVAL_S
+    return MIN_REPORT_INTERVAL_S * max(math.ceil(period_count), 1)
+
+
 class WorkerRegistry:
     def __init__(
         self,
@@ -115,6 +120,16 @@ class WorkerRegistry:
         now_s = get_time_s()
         return sum(now_s < session.deadline_s for session in self.sessions.values())
 
+    def list_reachable_names(self) -> frozenset[str]:
+        """Apply the longest report interval to all, so a leader is not the first to miss one."""
+        timeout_s = _compute_report_interval_s(len(self.sessions)) + MAX_REPORT_DELAY_S
+        oldest_s = get_time_s() - timeout_s
+        return frozenset(
+            name
+            for name, session in self.sessions.items()
+            if session.last_report_s > oldest_s or session.is_responsive
+        )
+
     def announce_coordinators(self, addresses: Collection[Address]) -> None:
         if not set(addresses) <= set(self._coordinator_list.addresses):
             self._broadcast_list(replace(self._coordinator_list, addresses=sorted(addresses)))
@@ -140,8 +155,7 @@ class WorkerRegistry:
 
     def limit_report_rate(self, foreign_names: Collection[str]) -> None:
         """Slow the reports of `foreign_names`, the workers that another coordinator leads."""
-        period_count = len(foreign_names) / MAX_FOREIGN_REPORTS_PER_S / MIN_REPORT_INTERVAL_S
-        interval_s = MIN_REPORT_INTERVAL_S * max(math.ceil(period_count), 1)
+        interval_s = _compute_report_interval_s(len(foreign_names))
         for name, session in self.sessions.items():
             session.request_interval(interval_s if name in foreign_names else MIN_REPORT_INTERVAL_S)
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -21,6 +21,7 @@ REBALANCING_DISABLED_KEY = "control/rebalancing-disabled"
 POOL_LIMITS_KEY = "control/limits"
 COORDINATOR_PREFIX = "control/coordinators/"
 LEADER_PREFIX = "control/leaders/"
+REACHABILITY_PREFIX = "control/reachability/"
 LEDGER_KEY = "control/ledger"
 DRAINED_PREFIX = "control/drained/"
 PLAN_PREFIX = "plans/"
@@ -52,6 +53,19 @@ def format_claim(coordinator: str, lease_id: int) -> str:
     return f"{coordinator} {lease_id}"
 
 
+def get_claim_holder(claim: str) -> str:
+    return claim.rpartition(" ")[0]
+
+
+class Reachability(msgspec.Struct, frozen=True):
+    """What one coordinator reaches. The key ends with its lease."""
+
+    workers: frozenset[str] = frozenset()
+    silent_peers: frozenset[str] = frozenset()  # the coordinators to which it cannot connect
+    # It has led these with too little memory for the model, and still misses some of their workers.
+    incomplete_pipeline_ids: frozenset[int] = frozenset()
+
+
 @dataclass
 class ControlState:
     layout: PoolLayout = field(default_factory=PoolLayout)
@@ -60,21 +74,22 @@ class ControlState:
     is_rebalancing_enabled: bool = True
     coordinators: dict[str, Address] = field(default_factory=dict)  # longest-running first
     registration_revisions: dict[str, int] = field(default_factory=dict)  # by coordinator
+    reachabilities: dict[str, Reachability] = field(default_factory=dict)  # by coordinator
     leaders: dict[int, tuple[str, int]] = field(default_factory=dict)  # claim and its revision
     ledger: tuple[str, int] | None = None  # the claim of the request ledger, and its revision
     drained_nodes: set[str] = field(default_factory=set)
     pool_limits: StoredPoolLimits = field(default_factory=StoredPoolLimits)
 
-    def assign_leaders(self, eligible_coordinators: list[str]) -> dict[int, str]:
-        """Give each leaderless pipeline to the eligible coordinator with the least work."""
-        counts = Counter(claim.rpartition(" ")[0] for claim, _ in self.leaders.values())
-        ledger_name = self.ledger[0].rpartition(" ")[0] if self.ledger else None
+    def assign_leaders(self, get_candidates: Callable[[int], list[str]]) -> dict[int, str]:
+        """Give each leaderless pipeline to its candidate with the least work."""
+        counts = Counter(get_claim_holder(claim) for claim, _ in self.leaders.values())
+        ledger_name = get_claim_holder(self.ledger[0]) if self.ledger else None
         counts[ledger_name or next(iter(self.coordinators), "")] += (
             len(self.layout.pipelines) // PIPELINES_PER_LEDGER_LOAD
         )
         leaders = {}
         for pipeline_id in sorted(self.layout.pipelines.keys() - self.leaders.keys()):
-            if name := min(eligible_coordinators, key=counts.__getitem__, default=None):
+            if name := min(get_candidates(pipeline_id), key=counts.__getitem__, default=None):
                 leaders[pipeline_id] = name
                 counts[name] += 1
         return leaders
@@ -102,6 +117,9 @@ def decode_control_state(entries: Mapping[str, Entry]) -> ControlState:
             name = key.removeprefix(COORDINATOR_PREFIX)
             state.coordinators[name] = msgspec.json.decode(entry.value, type=Address)
             state.registration_revisions[name] = entry.revision
+        elif key.startswith(REACHABILITY_PREFIX):
+            reachability = msgspec.json.decode(entry.value, type=Reachability)
+            state.reachabilities[key.removeprefix(REACHABILITY_PREFIX)] = reachability
         elif key.startswith(LEADER_PREFIX):
             pipeline_id = int(key.removeprefix(LEADER_PREFIX))
             state.leaders[pipeline_id] = (entry.value.decode(), entry.revision)
