@@ -22,10 +22,11 @@ def list_plain_gateways(pool):
 
 @pytest.mark.parametrize("is_revoked", [False, True])
 def test_stream_gets_no_token_while_its_key_cannot_be_verified(pool, is_revoked):
-    machine = list_plain_gateways(pool)[0]
+    """The gateway reaches the leader, but not the ledger, which would end the stream."""
+    host, machine = pool.arrange_roles("ledger"), list_plain_gateways(pool)[0]
     client = pool.start_stream_on(machine, 100)
     pool.wait_until(lambda: client.token_count, 10)
-    pool.cut_connections([(machine.name, STORE_HOST)])
+    pool.cut_connections([(machine.name, STORE_HOST), (machine.name, host.name)])
     pool.network.block_pairs([(STORE_HOST, machine.name)])
     create_api_key(pool.store, client._key.id, is_revoked=is_revoked)
     pool.run_for(MAX_AUTHORITY_AGE_S)
