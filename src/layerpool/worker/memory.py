@@ -22,7 +22,7 @@ MAX_PREPARED_BLOCK_COUNT = 128
 TRIM_STEP_BYTES = 32 * 2**20  # splitting their huge pages blocks the event loop for up to 28 ms
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
 MAX_EXCESS_BYTES = 0.1 * RUNTIME_ALLOWANCE_BYTES  # that the cache may take of the allowance
-MAX_CHECKSUM_BYTES = RUNTIME_ALLOWANCE_BYTES // 20  # that the cache's checksums may take of it
+MAX_CHECKSUM_BYTES = RUNTIME_ALLOWANCE_BYTES // 10  # that the cache's checksums may take of it
 MIN_HEADROOM_BYTES = 0.2 * RUNTIME_ALLOWANCE_BYTES  # between the resident size and the limit
 
 logger = logging.getLogger(__name__)
