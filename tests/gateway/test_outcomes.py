@@ -197,7 +197,7 @@ async def test_expiry_deletes_the_outcome_and_permits_no_other(start_gateway, se
 async def test_output_above_the_commit_size_limit(gateways, session, monkeypatch):
     gateways[0].backend.tokens_per_step = 100
     response = await start_paused_response(session, gateways[0], token_count=1500)
-    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 1400)
+    monkeypatch.setattr("layerpool.store.validation.MAX_COMMIT_BYTES", 1500)
     await finish_computation(gateways[0])
     for gateway in gateways:
         body = await response.get_body(gateway)
