@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import functools
 import hmac
 import math
@@ -180,6 +179,19 @@ class AsyncClient:
     def stream_chat(self, body: Mapping[str, Any]) -> ChunkStream:
         return ChunkStream(self, "/v1/chat/completions", body)
 
+    async def release_stream(self, request_id: str) -> bool:
+        """End the reservation of a stream, and return whether a coordinator has confirmed that."""
+        for url in self._rank_urls():
+            try:
+                (
+                    await self._send_request(url, f"/v1/streams/{request_id}/release", b"", 1)
+                ).release()
+                return True
+            except (RefusedError, *_CONNECTION_ERRORS) as error:
+                if isinstance(error, RefusedError) and error.status == 404:
+                    return True
+        return False
+
     async def aclose(self) -> None:
         if self._owns_session and self._session is not None:
             await self._session.close()
@@ -257,18 +269,16 @@ class ChunkStream:
         """Close the connection, which stops the computation."""
         await self._chunks.aclose()
 
-    async def release_tokens(self) -> None:
+    async def release_tokens(self) -> bool:
         """Close the stream for good, so that it no longer counts for its key's daily limit.
 
-        If no coordinator takes the release, the tokens stay reserved until the request expires.
+        Returns False if no coordinator has taken the release; `AsyncClient.release_stream` can
+        repeat it. Otherwise the tokens stay reserved until the request expires.
         """
         await self.aclose()
-        if self.request_id is not None and not self._is_complete:
-            path = f"/v1/streams/{self.request_id}/release"
-            for url in self._client._rank_urls():
-                with contextlib.suppress(RefusedError, *_CONNECTION_ERRORS):
-                    (await self._client._send_request(url, path, b"", 1)).release()
-                    return
+        if self.request_id is None or self._is_complete:
+            return True
+        return await self._client.release_stream(self.request_id)
 
     async def _read_chunks(self, path: str, body: bytes) -> AsyncGenerator[Chunk]:
         response = await self._submit_request(path, body)

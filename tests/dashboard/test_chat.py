@@ -116,6 +116,46 @@ async def test_stop_releases_the_answers_daily_tokens(page, gateway, store, back
         await wait_until(lambda: backend.streams[-1].is_closed)
 
 
+@pytest.mark.parametrize("action", ["Stop", "New conversation", "Sign out", "close the tab"])
+async def test_answer_that_is_abandoned_in_an_outage_locks_no_key_out(
+    page,
+    start_gateway,  # noqa: F811
+    store,  # noqa: F811
+    action,
+):
+    key = await ApiKeys(store).create_key("a", max_tokens_per_day=1000)
+    first = await start_gateway()
+    first.backend.script, first.backend.token_limit = "An answer.", 2
+    await sign_in(page, first.url, key)
+    await send_message(page, "Hello", "")
+    await expect(page.locator(".assistant p")).to_have_text("An")
+    await first.stop()
+    await expect(page.locator(".assistant small")).to_contain_text("Resuming")
+    if action == "close the tab":
+        await page.evaluate("dispatchEvent(new PageTransitionEvent('pagehide'))")
+        await page.evaluate("sessionStorage.clear()")
+    else:
+        async with page.expect_event("requestfailed", lambda x: x.url.endswith("/release")):
+            await click_button(page, action)
+    second = await start_gateway(port=first.port)
+    second.backend.script = "Another answer."
+    if action in ("Sign out", "close the tab"):
+        await sign_in(page, second.url, key)
+    await send_message(page, "Again", "")
+    await expect(page.locator(".assistant p").last).to_have_text("Another answer.")
+    assert "release" not in await page.evaluate("JSON.stringify(localStorage)")
+
+
+async def test_stalled_answer_continues(page, start_gateway, api_key):  # noqa: F811
+    stalling = await start_gateway(stall_timeout_s=0.2)
+    stalling.backend.script, stalling.backend.token_limit = "An answer.", 2
+    await sign_in(page, stalling.url, api_key)
+    async with page.expect_request("**/v1/streams/*"):
+        await send_message(page, "Hello", "")
+    stalling.backend.token_limit = 100
+    await expect(page.locator(".assistant p")).to_have_text("An answer.")
+
+
 async def test_waiting_answer_shows_its_time_and_cause(chat, backend):
     backend.token_limit = 2
     await send_message(chat, "Hello", "")

@@ -390,7 +390,7 @@ class Gateway:
         self.store = FaultyStore(store)
         self.api_keys = ApiKeys(self.store)
         self.model = model or FakeModel()
-        self.port = find_free_port()
+        self.port = options.pop("port", None) or find_free_port()
         self.url = f"http://127.0.0.1:{self.port}"
         address = Address(host, self.port)
         server = serve_gateway(

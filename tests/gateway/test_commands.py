@@ -1,6 +1,7 @@
 import asyncio
 import json
 import re
+from unittest import mock
 
 import pytest
 import typer
@@ -10,8 +11,10 @@ from layerpool.cli import admin, chat
 from layerpool.cli.tables import print_status
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.metrics import Metrics
+from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.protocol.plans import create_stages
 from layerpool.protocol.status import Diagnosis, format_layers
+from layerpool.store.interface import StoreUnavailableError
 from tests.gateway.fakes import MARKUP_NODE_NAME, find_free_port
 
 
@@ -83,6 +86,21 @@ async def test_chat_releases_the_daily_tokens_of_a_stopped_answer(run_command, g
     prompt_count = len("user: a\n")
     expected_count = 500 - 5 * (prompt_count + 2) - prompt_count
     assert gateway.backend.streams[-1].request.max_tokens == expected_count
+
+
+async def test_next_chat_repeats_a_release_that_has_failed(
+    run_command, gateway, tmp_path, monkeypatch
+):
+    async def raise_outage(*arguments):
+        raise StoreUnavailableError("the store is down")
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    key = (await run_command("key", "create", "ana", "--max-tokens-per-day", "500")).strip()
+    gateway.backend.token_limit, gateway.backend.is_isolated = 2, lambda: True
+    with mock.patch.object(GenerationRegistry, "release_stream", raise_outage):
+        await run_command("chat", "a", "--key", key, "--max-tokens", "2")
+    assert await run_command("chat", "a", "--key", key, "--max-tokens", "2")
+    assert not list(tmp_path.glob("state/**/chatcmpl-*"))
 
 
 async def test_finding_the_pool(run_command, gateway, admin_key, tmp_path):

@@ -86,6 +86,23 @@ async def test_usage_restarts_at_midnight(start_gateway, client, admin_session, 
     await read_json(admin_session.get(f"{second.url}/admin/usage?days=0"), 400)
 
 
+@pytest.mark.parametrize("has_failover", [False, True])
+async def test_clock_that_is_set_back_reopens_no_day(start_gateway, client, has_failover):
+    gateway, other = await start_gateway(), await start_gateway()
+    await read_json(client.post_completion(gateway))
+    gateway.backend.day_offset = other.backend.day_offset = -1
+    if has_failover:
+        await gateway.stop()
+    assert await read_error_code(client.post_completion(other)) == "daily_token_limit_exceeded"
+    assert (await client.read_key(other))["today_token_count"] == 100
+
+
+async def test_clock_that_was_ahead_delays_no_later_day(gateway, client):
+    for day_offset, expected_status in (400, 200), (0, 429), (1, 200), (2, 200):
+        gateway.backend.day_offset = day_offset
+        await read_json(client.post_completion(gateway), expected_status)
+
+
 @pytest.mark.parametrize("error_s", [-365 * DAY_S, 365 * DAY_S])
 def test_majority_of_coordinators_overrides_a_wrong_clock(monkeypatch, error_s):
     now_s = time.time()
@@ -93,8 +110,11 @@ def test_majority_of_coordinators_overrides_a_wrong_clock(monkeypatch, error_s):
         "layerpool.coordinator.leadership.peers.get_unix_time_s", lambda: now_s + error_s
     )
     peer = mock.Mock(report=mock.Mock(unix_time_s=now_s), reported_s=get_time_s())
-    peers = mock.Mock(_get_live_peers=lambda: [("c1", peer), ("c2", peer)])
-    assert PeerLinks.get_median_unix_time_s(peers) == pytest.approx(now_s, abs=60)
+    peers = PeerLinks.__new__(PeerLinks)
+    peers._clock_offset_s = now_s + error_s - get_time_s()
+    for peer_count in 2, 1:  # the second is a tie
+        peers._get_live_peers = lambda count=peer_count: [("c1", peer)] * count
+        assert peers.get_median_unix_time_s() == pytest.approx(now_s, abs=60)
 
 
 @pytest.mark.parametrize("stream_count", [6, 30])
@@ -200,3 +220,18 @@ async def test_resume_reserves_its_tokens_on_all_gateways(start_gateway, client)
         await wait_until(lambda: second.backend.streams)
         for gateway in gateways:
             assert await read_error_code(client.post_completion(gateway)) == "daily_tokens_reserved"
+
+
+async def test_refund_reaches_a_day_that_the_ledger_has_not_loaded(
+    start_gateway, create_client, short_gateway_timeout
+):
+    client, first, second = await create_client(), await start_gateway(), await start_gateway()
+    stream = await client.open_stream(second, 5, max_tokens=20)
+    await second.kill()
+    await client.wait_for_usage(first, 1, PROMPT_TOKEN_COUNT, 20)
+    await client.release_stream(first, stream)
+    await first.ledger_host.stop_ledger()
+    first.backend.day_offset, first.backend.script = 3, get_expected_text(1, 9)
+    first.ledger_host.start_ledger()
+    await read_events(client.resume_stream(first, stream))
+    await client.wait_for_usage(first, 1, PROMPT_TOKEN_COUNT, 10)

@@ -217,3 +217,15 @@ def test_next_ledger_confirms_a_running_request_without_a_write():
     harness.ledger.handle_tick(1, is_serving=True)
     harness.commit_log()
     assert harness.read_token_ids("request") == list(range(10))
+
+
+@pytest.mark.parametrize("service_rate", [0.5, 0.8, 0.9, 1.0])
+def test_finished_choice_with_a_reader_is_never_near_its_expiry(service_rate):
+    """Its gateway reports it periodically, and the pool serves `service_rate` of that time."""
+    harness, clock_step_s = start_request(), 2 * RETENTION.report_interval_s * service_rate
+    harness.send_report("a", "request", "completed", 0, 5)
+    for _ in range(30):
+        harness.ledger.handle_tick(clock_step_s, is_serving=True)
+        threshold_s = harness.ledger.clock.get_expiry_threshold_s(is_background=False)
+        assert harness.read_state("request").activity_s >= threshold_s + RETENTION.interactive_s
+        harness.send_report("a", "request", "closed", 5, 5)

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import io
 import sys
-from typing import Annotated, Any
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
+from platformdirs import user_state_path
 
 from layerpool.cli.access import (
     ApiKeyOption,
@@ -16,6 +18,10 @@ from layerpool.cli.access import (
     find_pool,
 )
 from layerpool.errors import LayerpoolError
+from layerpool.security.key_digests import get_key_id
+
+if TYPE_CHECKING:
+    from layerpool.client import ChunkStream
 
 
 def run_chat(
@@ -89,8 +95,12 @@ async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int)
     texts = []
     is_after_reasoning = False
     async with AsyncClient(pool.urls, pool.key) as client, contextlib.AsyncExitStack() as stack:
+        directory = user_state_path("layerpool") / "unreleased-streams.v1" / get_key_id(pool.key)
+        for path in directory.glob("*"):
+            if await client.release_stream(path.name):
+                path.unlink(missing_ok=True)
         chunks = client.stream_chat(body)
-        stack.push_async_callback(chunks.release_tokens)
+        stack.push_async_callback(_release_answer, chunks, directory)
         async for chunk in chunks:
             delta = chunk["choices"][0]["delta"]
             if reasoning := delta.get("reasoning_content"):
@@ -105,6 +115,17 @@ async def _print_answer(pool: PoolAccess, body: dict[str, Any], max_tokens: int)
                 break
     typer.echo()
     return "".join(texts)
+
+
+async def _release_answer(chunks: "ChunkStream", directory: Path) -> None:
+    """Leave a release that fails to the next message, which the reservation would block."""
+    is_released = False
+    try:
+        is_released = await chunks.release_tokens()
+    finally:  # a second Ctrl-C ends the attempt
+        if chunks.request_id and not is_released:
+            directory.mkdir(parents=True, exist_ok=True)
+            (directory / Path(chunks.request_id).name).touch()
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -461,6 +461,7 @@ class RequestLedger:
     def _extend_reservation(self, request: Request) -> None:
         """Reserve free tokens for a line that has grown, or after a close or a lowered limit."""
         state = request.state
+        self._index_request(request)  # a new line's own reservation is not free
         free_count = self.accounts.count_free_tokens(state.key_id)
         share = free_count / request.choice_count
         if state.is_batch_line:

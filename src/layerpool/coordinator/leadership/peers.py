@@ -62,6 +62,7 @@ class PeerLinks:
         self._router = router
         self._tasks = tasks
         self._peers: dict[str, Peer] = {}
+        self._clock_offset_s = get_unix_time_s() - get_time_s()  # of the last median
         self._peer_tasks: dict[str, asyncio.Task[None]] = {}
 
     def update_peers(self, addresses: dict[str, Address], revisions: dict[str, int]) -> None:
@@ -101,14 +102,21 @@ class PeerLinks:
         ]
 
     def get_median_unix_time_s(self) -> float:
-        """Return the time of the coordinators' majority, so that one wrong clock has no effect."""
+        """Return the time of the coordinators' majority, so that one wrong clock has no effect.
+
+        In a tie, the clock that is closer to the previous result wins.
+        """
         now_s = get_time_s()
         times_s = [
             peer.report.unix_time_s + now_s - peer.reported_s
             for _, peer in self._get_live_peers()
             if peer.report
         ]
-        return statistics.median_low([get_unix_time_s(), *times_s])
+        times_s.append(get_unix_time_s())
+        medians_s = statistics.median_low(times_s), statistics.median_high(times_s)
+        median_s = min(medians_s, key=lambda time_s: abs(time_s - now_s - self._clock_offset_s))
+        self._clock_offset_s = median_s - now_s
+        return median_s
 
     async def collect_statuses(self) -> list[StatusReply]:
         waiters: list[asyncio.Future[StatusReply]] = []

@@ -6,6 +6,7 @@ const SILENCE_TIMEOUT_MS = 5000; // a coordinator sends a keep-alive comment eac
 const ADMISSION_TIMEOUT_MS = 60000;
 const RESUME_TIMEOUT_MS = 600000;
 const RETRY_DELAY_MS = 500;
+const RESUMABLE_ERROR_CODES = ["stream_stalled", "store_unavailable"];
 
 const isTransient = ({ status }) => status === 0 || status === 429 || status >= 500;
 
@@ -70,6 +71,7 @@ export async function streamChat(api, body, cursor, stopSignal, { addDelta, setR
   while (true) {
     for await (const chunk of response ? connection.readEvents(response) : []) {
       stopSignal.throwIfAborted();
+      if (RESUMABLE_ERROR_CODES.includes(chunk.error?.code)) break;
       if (chunk.error) throw new ApiError(response.status, chunk.error);
       const [choice] = chunk.choices;
       cursor.lastIndex = Math.max(choice.token_index, cursor.lastIndex);

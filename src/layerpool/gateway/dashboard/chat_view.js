@@ -9,6 +9,7 @@ import { describeMessage, formatError } from "./messages.js";
 import { readLimit } from "./number_input.js";
 import { ignoreRepeatedClicks } from "./operations.js";
 import { describeMarkdown, describeRawText } from "./rich_text.js";
+import { StreamReleases } from "./stream_releases.js";
 
 const SCROLL_TOLERANCE_PX = 40;
 const TICK_INTERVAL_MS = 1000;
@@ -27,6 +28,7 @@ function formatTruncation(cursor, tokenLimit) {
 
 export class ChatView {
   #api;
+  #releases;
   #conversations = new Conversations();
   #stream = null; // the `answer` that is being streamed, its `stopController` and its state
   #isPoolReady = true;
@@ -37,6 +39,7 @@ export class ChatView {
 
   constructor(api) {
     this.#api = api;
+    this.#releases = new StreamReleases(api);
     const form = getElement("chat-form");
     form.onsubmit = (event) => {
       event.preventDefault();
@@ -70,8 +73,10 @@ export class ChatView {
     showError("");
   }
 
+  /** Call this whenever the coordinator has answered. */
   setPoolReady(isReady) {
     this.#isPoolReady = isReady;
+    this.#releases.sendReleases();
   }
 
   scrollToEnd() {
@@ -136,6 +141,8 @@ export class ChatView {
     const { cursor } = answer;
     let note;
     try {
+      if (body) await this.#releases.sendReleases();
+      else this.#releases.removeStream(cursor.streamId);
       const finishReason = await streamChat(this.#api, body, cursor, stopController.signal, {
         addDelta: ({ content, reasoning_content: reasoning }) => {
           answer.content += content ?? "";
@@ -149,7 +156,10 @@ export class ChatView {
         showError(note || "The model's answer was empty.");
       }
     } catch (error) {
-      if (stream === this.#stream) showError(formatError(error));
+      if (stream === this.#stream) {
+        showError(formatError(error));
+        this.#releaseStream(cursor);
+      }
       note = "The answer is incomplete.";
     }
     if (stream !== this.#stream) return;
@@ -161,12 +171,14 @@ export class ChatView {
   #stopAnswer(mayResume = false) {
     if (!this.#stream) return;
     this.#stream.stopController.abort();
-    const { streamId } = this.#stream.answer.cursor;
-    // After a failure, the answer's reserved tokens are released when it expires.
-    if (streamId && !mayResume) {
-      this.#api.fetchResponse("POST", `v1/streams/${streamId}/release`).catch(() => {});
-    }
+    this.#releaseStream(this.#stream.answer.cursor, mayResume);
     this.#endAnswer(this.#stream.answer, "Stopped.");
+  }
+
+  /** With `mayResume`, the next page sends the release, unless it continues the answer. */
+  #releaseStream({ streamId }, mayResume = false) {
+    if (streamId) this.#releases.addStream(streamId);
+    if (!mayResume) this.#releases.sendReleases();
   }
 
   /** A question without any answer returns to the input, unless that would replace a draft. */

@@ -330,7 +330,8 @@ class Generation:
                 update.granted_count, self._granted_count
             )
             if update.refusal:
-                self.end_readers(convert_failure(update.refusal))
+                error = convert_failure(update.refusal)
+                self.end_readers(error, is_interrupted=error.status == 503)
         self.apply_state(update.state)
 
     def apply_state(self, state: RequestState) -> None:
