@@ -17,6 +17,7 @@ from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.ledger import layout
 from layerpool.ledger.retention import Retention
 from layerpool.ledger.service import open_ledger
+from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.ledger import RequestPhase, RequestState
 from layerpool.store import capacity
 from layerpool.store.interface import StoreUnavailableError
@@ -119,6 +120,7 @@ async def test_requests_expire_above_the_quota(local, monkeypatch):
         await wait_until(lambda: not has_space(node.store, 0))
         await retry_until_available(lambda: node.store.grant_lease(3))
         pool = Mock(get_day_index=lambda: 1, is_serving=lambda: False)
+        pool.get_context_limits = ContextLimits
         keys, retention = ApiKeys(node.store), Retention(0.6, 0.6)
         service = await open_ledger(node.store, {}, lambda: True, keys, pool, "model", retention)
         async with run_in_background(service.run()):

@@ -20,6 +20,7 @@ from layerpool.history.recorder import Fact, Observation
 from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.layout import DAY_S
 from layerpool.models.interface import ModelManifest, TokenLogprobs
+from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.plans import Stage
 from layerpool.protocol.status import (
@@ -144,7 +145,7 @@ class FakeBackend:
         self.is_cut_off = False  # from the store and the ledger, as a coordinator would know it
         self.local_ledger = None
         self.day_offset = 0
-        self.absent_memory = None
+        self.context_limits = ContextLimits(2**20, 2**20, is_settled=True)
         self.streams = []
         self.script = None
         self.token_limit = 10**9  # streams pause at this length
@@ -197,8 +198,8 @@ class FakeBackend:
     def get_max_queue_limit(self):
         return self.queue_limit
 
-    def explain_absent_memory(self):
-        return self.absent_memory
+    def get_context_limits(self):
+        return self.context_limits
 
     def open_stream(self, request, known_token_ids, pipeline_id, is_new, *arguments):
         self.streams.append(FakeStream(request, known_token_ids, pipeline_id, *arguments))

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from layerpool.errors import PoolUnavailableError
+from layerpool.protocol.context_limits import ContextLimits
 from tests.gateway.events import read_events, read_json
 from tests.gateway.fakes import get_expected_text, wait_until
 from tests.gateway.stored_requests import (
@@ -144,19 +145,22 @@ async def test_failure_is_final_and_uses_the_error_code_of_the_sdk(start_gateway
     assert len(first.backend.streams + second.backend.streams) == 1
 
 
-@pytest.mark.parametrize("absent_memory", [None, "desk-2 is paused"])
-async def test_memory_shortage_fails_a_response_only_with_all_workers(
-    gateway, session, store, monkeypatch, absent_memory
+@pytest.mark.parametrize(
+    ("possible_count", "expected_status"), [(1, "failed"), (2000, "incomplete")]
+)
+async def test_memory_shortage_fails_a_response_only_if_it_cannot_end(
+    gateway, session, store, possible_count, expected_status
 ):
-    monkeypatch.setattr("layerpool.gateway.requests.generation.MEMORY_RETRY_DELAY_S", 0.1)
-    response = await start_paused_response(session, gateway)
-    gateway.backend.absent_memory = absent_memory
-    gateway.backend.streams[0].fail("no memory", is_memory_shortage=True)
-    gateway.backend.token_limit = 100
-    await wait_for_state(store, response.id, lambda state: state.phase != "running")
-    assert (await response.get_body(gateway))["status"] == (
-        "incomplete" if absent_memory else "failed"
-    )
+    response, backend = await start_paused_response(session, gateway), gateway.backend
+    backend.context_limits = ContextLimits(1, possible_count, is_settled=False)
+    backend.streams[0].fail("no memory", is_memory_shortage=True)
+    backend.token_limit = 100
+    await wait_for_state(store, response.id, lambda state: state.phase == "waiting")
+    assert (await response.get_body(gateway))["status"] == "queued"
+    assert len(backend.streams) == 1
+    backend.context_limits = ContextLimits(possible_count, possible_count, is_settled=True)
+    await wait_for_state(store, response.id, lambda state: state.phase in ("completed", "failed"))
+    assert (await response.get_body(gateway))["status"] == expected_status
 
 
 async def test_progress_of_a_prefill_restarts_the_stall_timeout(start_gateway, session):

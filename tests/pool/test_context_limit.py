@@ -6,6 +6,7 @@ import pytest
 from layerpool.models.reference import generate_reference
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from tests.conftest import TINY_MODEL
+from tests.desktop.test_pool_limits import run_pool_limits
 
 MAX_TOKEN_COUNT = 3200
 
@@ -57,7 +58,7 @@ def small_pool(start_pool):
     return pool
 
 
-def test_oversized_prompt_is_refused_before_its_admission(small_pool):
+def test_oversized_prompt_is_refused_before_its_admission(small_pool, tmp_path):
     pool = small_pool
     error = get_refusal(pool, MAX_TOKEN_COUNT + 1, openai.InternalServerError)
     assert (error.status_code, error.code) == (503, "pool_unavailable")
@@ -65,6 +66,19 @@ def test_oversized_prompt_is_refused_before_its_admission(small_pool):
 
     pool.limit_memory("desk-1", RUNTIME_ALLOWANCE_BYTES + 1000)
     pool.drain_host("desk-1", False)
+    pool.wait_until(
+        lambda: (
+            "for now" in get_refusal(pool, MAX_TOKEN_COUNT + 1, openai.InternalServerError).message
+        ),
+        "a 503 for the temporary caps",
+    )
+
+    # Under this lasting cap, both desktops together hold what desk-0 alone did.
+    [node] = [node for node in pool.get_status().nodes if node.name == "desk-0"]
+    memory_bytes = (node.memory_limit_bytes + RUNTIME_ALLOWANCE_BYTES) // 2
+    (path := tmp_path / "limits.toml").write_text(f"memory_gb = {memory_bytes / 1e9}")
+    pool.limit_memory("desk-1", None)
+    run_pool_limits(pool, path)
     error = get_refusal(pool, MAX_TOKEN_COUNT + 1, openai.BadRequestError)
     assert error.code == "context_length_exceeded"
     assert "has 3201 tokens, but the pool's memory holds the cache of 3200" in error.message

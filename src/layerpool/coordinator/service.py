@@ -14,6 +14,7 @@ from layerpool.coordinator.leadership.pipeline import Gateway, PipelineLeader
 from layerpool.coordinator.leadership.roles import RoleTracker, publish_reachability_forever
 from layerpool.coordinator.leadership.search_budget import SearchBudget
 from layerpool.coordinator.membership.node_directory import NodeDirectory
+from layerpool.coordinator.membership.possible_context import PossibleContext
 from layerpool.coordinator.membership.switch_survey import SwitchSurveyor
 from layerpool.coordinator.membership.witnesses import WitnessService
 from layerpool.coordinator.membership.workers import WorkerRegistry, WorkerSession
@@ -75,6 +76,7 @@ from layerpool.ledger.retention import Retention
 from layerpool.ledger.service import LedgerService, open_ledger
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.protocol.capacity import PoolCapacity
+from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.epochs import Stamp
 from layerpool.protocol.messages import (
     CoordinatorReport,
@@ -169,6 +171,7 @@ class Coordinator:
         )
         self.ledger = self._ledger_host.client
         self._directory = NodeDirectory(store)
+        self._possible_context = PossibleContext(model.manifest)
         self._workers = WorkerRegistry(
             model.manifest,
             self._handle_worker_message,
@@ -265,21 +268,24 @@ class Coordinator:
         try:
             return self._router.select_pipeline(prompt_token_count)
         except PromptTooLargeError as error:
-            if explanation := self.explain_absent_memory():  # a retry may succeed
-                raise PoolUnavailableError(f"{error}; {explanation}") from None
+            if prompt_token_count <= self.get_context_limits().possible_count:
+                raise PoolUnavailableError(f"{error}; {self._explain_absent_memory()}") from None
             raise
         except PoolUnavailableError as error:
             outage = self._describe_pool_for_refusal()[1]
             end_s = outage.end_unix_time_s if outage else None
             raise PoolUnavailableError(str(outage or error), end_s) from None
 
-    def explain_absent_memory(self) -> str | None:
+    def get_context_limits(self) -> ContextLimits:
+        return self._possible_context.get_limits(get_time_s(), self._router.get_context_limit())
+
+    def _explain_absent_memory(self) -> str:
         for node in self._describe_pool_for_refusal()[0]:
             if node.state not in (*USABLE_STATES, "origin"):
                 return ": ".join(filter(None, (f"{node.name} is {node.state}", node.explanation)))
             if node.state == "spare" and node.pipeline_id is None:
                 return f"{node.name} is joining"
-        return None
+        return "some of the desktops' memory is unavailable for now"
 
     def get_local_ledger(self) -> LedgerService | None:
         return self._ledger_host.service
@@ -454,6 +460,8 @@ class Coordinator:
             if self._workers.is_store_current:  # a recorded worker can confirm the store
                 with contextlib.suppress(StoreUnavailableError):
                     await self._directory.synchronize_records(self._workers, self._pipeline_ids)
+            layout, records = self._state.layout, self._directory.records
+            self._possible_context.update_memory(get_time_s(), layout, records)
             await asyncio.sleep(MONITOR_INTERVAL_S)
 
     async def set_rebalancing(self, is_enabled: bool, commit: Commit) -> None:

@@ -12,6 +12,7 @@ from layerpool.ledger.client import LedgerClient
 from layerpool.ledger.service import LedgerService
 from layerpool.models.interface import ModelManifest, TokenLogprobs
 from layerpool.protocol.capacity import PoolCapacity
+from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.messages import RequestFailure
 from layerpool.protocol.requests import GenerationRequest
 from layerpool.protocol.status import PoolStatus
@@ -64,8 +65,7 @@ class PoolBackend(Protocol):
     def select_pipeline(self, prompt_token_count: int = 0) -> int:
         """Raise `PoolUnavailableError` or `PromptTooLargeError` to refuse."""
 
-    def explain_absent_memory(self) -> str | None:
-        """Name a worker whose return or arrival would add memory, if there is one."""
+    def get_context_limits(self) -> ContextLimits: ...
 
     def get_queue_limit(self) -> int | None:
         """Return the queue length of all available pipelines, or None if there is none."""

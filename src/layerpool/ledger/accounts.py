@@ -45,6 +45,7 @@ class Account:
     waiting: list[Request] = field(default_factory=list)  # for a slot
     exhausted: list[Request] = field(default_factory=list)  # they wait for daily tokens
     blocked: list[Request] = field(default_factory=list)  # they wait for space in the store
+    oversized: list[Request] = field(default_factory=list)  # they wait for the workers' memory
     queued: dict[Request, None] = field(default_factory=dict)  # without the lines of batches
     lines: dict[Request, None] = field(default_factory=dict)  # of batches; running or waiting
     queued_lines: dict[Request, None] = field(default_factory=dict)
@@ -92,7 +93,11 @@ class Accounts:
         if is_active(state) and (uncharged_count := request.uncharged_count):
             account.reservations[request] = uncharged_count
             account.reserved_count += uncharged_count
-        is_waiting = state.phase is RequestPhase.WAITING and not request.lacks_space
+        is_oversized = request.required_token_count > 0
+        _set_membership(account.oversized, request, is_oversized)
+        is_waiting = state.phase is RequestPhase.WAITING and not (
+            request.lacks_space or is_oversized
+        )
         _set_membership(account.blocked, request, request.lacks_space)
         is_exhausted = is_waiting and state.is_background and request.is_exhausted
         _set_membership(account.running, request, state.phase is RequestPhase.RUNNING)
@@ -103,7 +108,7 @@ class Accounts:
             (account.lines, state.is_batch_line and state.phase in STARTED_PHASES),
             (account.queued_lines, request.is_queued and state.is_batch_line),
         ):
-            if is_member:
+            if is_member and not is_oversized:
                 requests[request] = None
             else:
                 requests.pop(request, None)

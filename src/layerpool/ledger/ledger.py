@@ -4,6 +4,7 @@ Invariants (journal/ledger.md):
 - A gateway sends no token beyond its grant, which is within the request's reservation.
 - The store has space for the tokens of each grant.
 - A key's used and reserved tokens stay within its daily limit. A lowered one keeps only grants.
+- A background request fails for a lack of memory only if `ContextLimits` rules out its return.
 - A revoked key gets no admission and no grant.
 - A request is charged its reported tokens, or the grant of a gateway that has not reported.
 - A request with a pending id gets no grant, and holds nothing once its gateway is lost.
@@ -23,6 +24,7 @@ from layerpool.ledger.persistence import RequestWriter
 from layerpool.ledger.requests import Request
 from layerpool.ledger.retention import RetentionClock
 from layerpool.ledger.space import SpaceAccounts, count_initial_tokens
+from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.ledger import (
     DAMAGE,
     FINAL_PHASES,
@@ -49,6 +51,9 @@ MAINTENANCE_INTERVAL_S = 0.5
 MAX_UNBLOCKED_REQUEST_COUNT = 256  # of one key in one maintenance
 MIN_IDLE_TIME_S = 5.0  # for which an inactive request stays in memory
 MAX_CONTINUED_REQUEST_COUNT = 256  # of one key at once, when it has daily tokens again
+MEMORY_RETRY_INTERVAL_S = (
+    30.0  # of a request that a leader has refused although its memory suffices
+)
 UNSTORED_GRANT_ID = "unstored"  # in place of a gateway id
 
 
@@ -75,6 +80,7 @@ class RequestLedger:
         self._idle: dict[Request, None] = {}  # inactive requests, in the order of their last use
         self._assignment_s: float | None = clock.uptime_s + REASSIGNMENT_DELAY_S
         self._maintenance_s = clock.uptime_s
+        self._context_limits, self._memory_retry_s = ContextLimits(), -math.inf
         self._applied_limits: dict[str, KeyLimits] = {}  # by key id
 
     def add_request(self, request_id: str, state: RequestState) -> None:
@@ -378,6 +384,8 @@ class RequestLedger:
         elif state.is_background:
             if report.status == "failed" and gateway_id in state.grants:
                 request.set_failure(report.failure)
+            elif report.status == "oversized" and gateway_id in state.grants:
+                self._wait_for_memory(request, report.required_token_count)
         elif report.status == "running":
             self._add_grant(gateway_id, request)
         else:
@@ -385,6 +393,17 @@ class RequestLedger:
                 request.closed_s = self.clock.uptime_s
             request.remove_grant(gateway_id, is_lost=False)
             self._stop_unread_request(request, is_interrupted=report.status == "interrupted")
+
+    def _wait_for_memory(self, request: Request, token_count: int) -> None:
+        """Take the request's slot and its share of the queue, and a line's reserved tokens."""
+        if reason := self._context_limits.explain_permanent_shortage(token_count):
+            request.set_failure(Failure("generation_failed", reason))
+            return
+        request.set_phase(RequestPhase.WAITING)
+        request.required_token_count, state = token_count, request.state
+        if state.is_batch_line:
+            grants = dict.fromkeys(state.grants, 0)
+            request.update_state(grants=grants, reserved_count=state.token_count)
 
     def _add_grant(self, gateway_id: str, request: Request) -> None:
         """Start or resume a request. A gateway that returns takes its lost grant back."""
@@ -486,6 +505,20 @@ class RequestLedger:
             self.apply_limits(list(self.accounts.by_key))
             self._evict_idle_requests()
 
+    def apply_context_limits(self, limits: ContextLimits) -> None:
+        """Continue or fail the requests that wait for memory. Call this on each tick."""
+        if limits == self._context_limits and self.clock.uptime_s < self._memory_retry_s:
+            return
+        self._context_limits = limits
+        self._memory_retry_s = self.clock.uptime_s + MEMORY_RETRY_INTERVAL_S
+        for account in list(self.accounts.by_key.values()):
+            for request in list(account.oversized):
+                if limits.has_room_for(request.required_token_count):
+                    request.required_token_count = 0
+                    self._index_request(request)
+                elif reason := limits.explain_permanent_shortage(request.required_token_count):
+                    self.fail_request(request, Failure("generation_failed", reason))
+
     def apply_limits(self, key_ids: Iterable[str]) -> None:
         """Unless a key's limits have changed, this visits only the requests that it changes."""
         accounts = self.accounts
@@ -495,7 +528,8 @@ class RequestLedger:
                 self._applied_limits[key_id] = limits
                 for request in accounts.trim_reservations(key_id):
                     self._save_request(request)
-                for request in [*account.exhausted, *account.waiting, *account.running]:
+                paused = [*account.oversized, *account.blocked, *account.exhausted]
+                for request in [*paused, *account.waiting, *account.running]:
                     if self._raise_grants(request):
                         self._save_request(request)
             self._unblock_requests(account)

@@ -49,6 +49,7 @@ class Request:
     refusal: Failure | None = None
     lacks_space: bool = False  # it waits until the store can take its next tokens
     choice_count: int = 1  # of its last report
+    required_token_count: int = 0  # the length for which it waits for the workers' memory
     # The gateways that get its updates, with the serial of each one's last report.
     serials: dict[str, int] = field(default_factory=dict)
     watcher_ids: set[str] = field(default_factory=set)
@@ -102,6 +103,7 @@ class Request:
         state = self.state
         assert phase in _NEXT_PHASES[state.phase], f"{self.request_id}: {state.phase} to {phase}"
         self.update_state(phase=phase)
+        self.required_token_count = 0
         self.refusal, self.lacks_space = None, False
         if phase in FINAL_PHASES:  # the length is exact, so no grant bounds it any longer
             cached_count = state.cached_token_count or 0

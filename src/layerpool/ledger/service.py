@@ -28,6 +28,7 @@ from layerpool.ledger.retention import Retention, RetentionClock
 from layerpool.ledger.shared_call import SharedCall
 from layerpool.ledger.space import SpaceAccounts
 from layerpool.ledger.write_log import Transaction
+from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.ledger import (
     DAMAGE,
     Access,
@@ -80,6 +81,8 @@ class PoolView(Protocol):
     def get_day_index(self) -> int: ...
 
     def is_serving(self) -> bool: ...
+
+    def get_context_limits(self) -> ContextLimits: ...
 
     def record_store_change(self) -> None:
         """Make every earlier copy of the store outdated."""
@@ -370,6 +373,7 @@ class LedgerService:
             await asyncio.sleep(TICK_INTERVAL_S)
             elapsed_s = min(get_time_s() - start_s, MAX_TICK_S)
             is_serving = self._pool.is_serving() and self._committer.error is None
+            self.ledger.apply_context_limits(self._pool.get_context_limits())
             self.ledger.handle_tick(elapsed_s, is_serving)
             self._process_output()
             for session in self._sessions.values():

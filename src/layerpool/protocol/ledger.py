@@ -109,6 +109,7 @@ ReportStatus = Literal[
     "interrupted",
     "completed",
     "failed",
+    "oversized",  # no pipeline's memory has held this background request
     "abandoned",  # the admission was never confirmed to a client
 ]
 
@@ -126,6 +127,7 @@ class Report(Record, frozen=True):
     failure: Failure | None = None
     choice_count: int = 1  # they resume together, and share the key's remaining tokens
     is_id_sent: bool = False  # a client of this gateway has the request's id
+    required_token_count: int = 0  # with `oversized`: its prompt and its output
 
 
 class Reports(Message, frozen=True):

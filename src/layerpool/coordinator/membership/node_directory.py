@@ -12,7 +12,7 @@ from layerpool.coordinator.storage.control_state import DRAINED_PREFIX
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import LayerpoolError
 from layerpool.security.interface import PeerIdentity
-from layerpool.settings import PauseReason
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, PauseReason
 from layerpool.store.interface import Commit, Store
 
 NODES_KEY = "nodes"
@@ -31,6 +31,7 @@ class NodeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     is_in_service: bool = False
     switch: str = ""
     version: str = ""
+    full_memory_bytes: int | None = None  # for weights and cache, without temporary caps
 
 
 def is_in_service(session: WorkerSession, drained_nodes: Collection[str]) -> bool:
@@ -75,7 +76,14 @@ class NodeDirectory:
             is_in_service=is_in_service(session, self.drained_nodes),
             switch=session.registration.switch,
             version=session.connection.peer_version,
+            full_memory_bytes=self._get_full_memory_bytes(session),
         )
+
+    def _get_full_memory_bytes(self, session: WorkerSession) -> int | None:
+        if (report := session.report) is None:
+            return self._stored.get(session.name, NodeRecord()).full_memory_bytes
+        size_bytes = report.memory_limit_bytes + report.withheld_memory_bytes
+        return max(size_bytes - RUNTIME_ALLOWANCE_BYTES, 0)
 
     def record_incompatibility(self, name: str, reason: str) -> None:
         """Record why a worker was refused, if the reason is new or the record is old.
@@ -101,6 +109,7 @@ class NodeDirectory:
         if any(
             record.incompatibility
             or _get_age_s(record) > LAST_SEEN_RESOLUTION_S
+            or record.full_memory_bytes != self._get_full_memory_bytes(session)
             or record.is_in_service != is_in_service(session, self.drained_nodes)
             for record, session in zip(records, sessions, strict=True)
         ):

@@ -87,14 +87,16 @@ class Feeder:
         batch: BatchRecord,
         lines: list[tuple[Line, list[Request]]],
         handle_line: Callable[[Line, list[Request], ApiError | None], None],
-    ) -> None:
-        """Prepare and admit `lines`.
+    ) -> dict[int, int]:
+        """Prepare and admit `lines`, and return the length of those that wait for memory, by index.
 
-        Each line comes with the requests of an earlier, incomplete admission.
+        Those hold nothing in the ledger. Each line comes with the requests of an earlier,
+        incomplete admission.
 
         `handle_line` gets the requests of all its choices, or the error that is its result. One
         call of a thread prepares all lines, because each costs iterations of the event loop.
         """
+        required_counts = {}
         async with self._locks[batch.key_id]:
             await self._wait_for_capacity(batch.key_id)
             key, model = await self._api_keys.find_key(batch.key_id), self._registry.context.model
@@ -106,6 +108,13 @@ class Feeder:
             for (line, requests), result in zip(lines, results, strict=True):
                 if isinstance(result, PreparedLine):
                     await self._wait_for_capacity(key.id)
+                    limits, token_count = self._backend.get_context_limits(), result.token_count
+                    if reason := limits.explain_permanent_shortage(token_count):
+                        result = ApiError(400, "context_length_exceeded", reason)
+                    elif limits.lacks_room_for(token_count) and not requests:
+                        required_counts[line.line_index] = token_count
+                        continue
+                if isinstance(result, PreparedLine):
                     outcome = await self._admit_choices(key.id, result, len(requests))
                 else:
                     outcome = await self._admit_error(key.id, result)
@@ -113,6 +122,7 @@ class Feeder:
                     handle_line(line, requests, outcome)
                 else:
                     handle_line(line, requests + outcome, None)
+        return required_counts
 
     async def _wait_for_capacity(self, key_id: str) -> None:
         await self._api_keys.loop_shares.wait_for_time(key_id, LINE_COST)

@@ -53,6 +53,11 @@ class PreparedLine(NamedTuple):
     records: list[tuple[RequestRecord, bytes]]
     has_token_limit: bool
 
+    @property
+    def token_count(self) -> int:
+        """The length of its longest prompt."""
+        return max(len(record.request.prompt_token_ids) for record, _ in self.records)
+
 
 def prepare_line(
     batch: BatchRecord, line: Line, key: ApiKey, model: Model

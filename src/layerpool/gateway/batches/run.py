@@ -8,11 +8,13 @@ import logging
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from layerpool.environment import get_boot_time_s, get_time_s, get_unix_time_s
 from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.feeder import Feeder
 from layerpool.gateway.batches.input_file import is_outage, read_line_groups
-from layerpool.gateway.batches.layout import BatchRecord, BatchStatus, Ticket
+from layerpool.gateway.batches.layout import BatchRecord, BatchStatus, Ticket, WaitReason
 from layerpool.gateway.batches.lines import Line
 from layerpool.gateway.batches.results import (
     Answer,
@@ -31,6 +33,7 @@ from layerpool.protocol.ledger import Failure, RequestPhase
 
 COLLECTION_INTERVAL_S = 0.1
 SAVE_INTERVAL_S = 1.0
+MEMORY_POLL_INTERVAL_S = 0.5
 OPEN_STEP_LINE_COUNT = 256
 MAX_UNSAVED_LINE_COUNT = 512
 MAX_FINISHED_LINE_COUNT = 512  # whose results are not written; the admissions then pause
@@ -56,6 +59,10 @@ class _StartedLine:
         phases = [request.state.phase for request in self.requests]
         return bool(phases) and all(phase is RequestPhase.COMPLETED for phase in phases)
 
+    @property
+    def waits_for_memory(self) -> bool:
+        return any(request.required_token_count for request in self.requests)
+
     def find_error(self) -> ApiError | Failure | None:
         failures = (request.state.failure for request in self.requests)
         return self.error or next(map(convert_failure, filter(None, failures)), None)
@@ -79,6 +86,7 @@ class BatchRun:
         self._writer = ResultWriter(service, batch)
         self._clock = service.ledger.clock
         self._lines: dict[int, _StartedLine] = {}  # by index
+        self._required_counts: dict[int, int] = {}  # of the lines that wait for memory, by index
         self._finished_count = 0  # of `_lines`, as last counted
         # The wall clock counts the time without a ledger. Its later steps have no effect.
         elapsed_s = registry.context.backend.get_unix_time_s() - batch.created_unix_s
@@ -126,14 +134,18 @@ class BatchRun:
             self._feeder.load_requests(batch, index) for index in line_indexes
         )
 
-    async def _read_unfinished_lines(self) -> AsyncIterator[list[tuple[Line, list[Request]]]]:
+    async def _read_unfinished_lines(
+        self, selected_indexes: set[int] | None = None
+    ) -> AsyncIterator[list[tuple[Line, list[Request]]]]:
         """Yield groups of the lines without a result, with their requests.
 
         The logged record has each of them as open.
         """
-        end_index = self._writer.batch.end_index
-        async for lines in read_line_groups(self._registry.context.store, self._writer.batch):
-            indexes = [line.line_index for line in lines if line.line_index < end_index]
+        batch = self._writer.batch
+        if selected_indexes is not None:
+            batch = replace(batch, open_indexes=list(selected_indexes))
+        async for lines in read_line_groups(self._registry.context.store, batch):
+            indexes = [line.line_index for line in lines if line.line_index < batch.end_index]
             requests = dict(zip(indexes, await self._load_requests(indexes), strict=True))
             if lines[-1].line_index >= self._writer.batch.end_index:
                 self._writer.open_lines(lines[-1].line_index + OPEN_STEP_LINE_COUNT)
@@ -157,7 +169,7 @@ class BatchRun:
                 await self._write_results(lines[:MAX_COLLECTED_LINE_COUNT])
                 if get_time_s() - saved_s >= SAVE_INTERVAL_S:
                     saved_s = get_time_s()
-                    reason = self._feeder.get_wait_reason(writer.batch.key_id)
+                    reason = self._find_wait_reason()
                     if reason != writer.batch.wait_reason:
                         writer.update_batch(wait_reason=reason)
                     if writer.unsaved_count:
@@ -170,8 +182,37 @@ class BatchRun:
             raise error
         await writer.save_results()
 
+    def _find_wait_reason(self) -> WaitReason | None:
+        reason, lines = (
+            self._feeder.get_wait_reason(self._writer.batch.key_id),
+            self._lines.values(),
+        )
+        has_lines = self._required_counts or lines
+        is_waiting = has_lines and all(line.waits_for_memory for line in lines)
+        return reason or ("workers" if is_waiting else None)
+
     async def _admit_lines(self) -> None:
-        async for lines in self._read_unfinished_lines():
+        """Read the input once, and again whenever a line that waits for memory can proceed."""
+        await self._admit_selected_lines(None)
+        checked_limits = None
+        while self._required_counts:
+            await asyncio.sleep(MEMORY_POLL_INTERVAL_S)
+            limits = self._registry.context.backend.get_context_limits()
+            indexes = {
+                index
+                for index, count in (
+                    self._required_counts.items() if limits != checked_limits else ()
+                )
+                if limits.has_room_for(count) or limits.explain_permanent_shortage(count)
+            }
+            checked_limits = None if indexes else limits
+            if indexes:
+                await self._admit_selected_lines(indexes)
+
+    async def _admit_selected_lines(self, selected_indexes: set[int] | None) -> None:
+        async for lines in self._read_unfinished_lines(selected_indexes):
+            for line, _ in lines:
+                self._required_counts.pop(line.line_index, None)
             started_lines = await gather_results(self._resume_line(*item) for item in lines)
             group = []
             for (line, requests), started in zip(lines, started_lines, strict=True):
@@ -193,7 +234,8 @@ class BatchRun:
     async def _admit_group(self, group: list[tuple[Line, list[Request]]]) -> None:
         while self._finished_count >= MAX_FINISHED_LINE_COUNT:
             await asyncio.sleep(COLLECTION_INTERVAL_S)
-        await self._feeder.admit_lines(self._writer.batch, group, self._add_line)
+        counts = await self._feeder.admit_lines(self._writer.batch, group, self._add_line)
+        self._required_counts |= counts
 
     def _add_line(self, line: Line, requests: list[Request], error: ApiError | None) -> None:
         self._lines[line.line_index] = _StartedLine(_create_label(line), requests, error)

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import itertools
-import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -44,7 +43,6 @@ from layerpool.protocol.ledger import (
 from layerpool.store.interface import DamagedValueError, Store, StoreUnavailableError
 
 STORE_RETRY_DELAY_S = 0.5
-MEMORY_RETRY_DELAY_S = 10.0  # of a background request that the present workers cannot hold
 
 
 class Urgency(Enum):
@@ -108,7 +106,6 @@ class Generation:
         self._is_id_sent = True  # a client that names the request has its id
         self._is_new = False  # no leader can have a token of it
         self._restore_task: asyncio.Task[None] | None = None
-        self._retry_s = -math.inf
         self._created_s = self._token_s = self.progress_s
         self._waiters: list[asyncio.Future[None]] = []
         self._loop = asyncio.get_running_loop()  # that function calls getpid
@@ -286,6 +283,7 @@ class Generation:
         self.reported_s, end = get_time_s(), len(self.output.token_ids)
         start, self._reported_count = min(self._reported_count, end), end
         step = MAX_REPORT_VALUE_COUNT // self._values_per_token
+        length = len(self.record.request.prompt_token_ids) + end
         return [
             Report(
                 self.request_id,
@@ -298,6 +296,7 @@ class Generation:
                 self._failure,
                 self.record.choice_count,
                 self._is_id_sent,
+                length if self.status == "oversized" else 0,
             )
             for index in range(start, max(end, start + 1), step)
         ]
@@ -390,7 +389,7 @@ class Generation:
     def _apply_assignment(self, update: RequestUpdate) -> None:
         if self.status != "running":
             self.progress_s = get_time_s()  # the gateway that computes it has reported
-        if self.status in ("completed", "failed") and update.serial != self.serial:
+        if self.status in ("completed", "failed", "oversized") and update.serial != self.serial:
             return
         if self.status != "abandoned" and not self.has_ended:
             self._granted_count = update.granted_count
@@ -425,7 +424,7 @@ class Generation:
             self._restore_task = asyncio.create_task(self._restore_output())
         elif self._granted_count and self.output.is_complete:
             self.set_status("completed")
-        elif self._granted_count and get_time_s() >= self._retry_s:
+        elif self._granted_count:
             self._open_stream()
 
     async def _restore_output(self) -> None:
@@ -503,10 +502,8 @@ class Generation:
                 self._context.schedule_report(self, Urgency.IMMEDIATE)
         if stream.failure is None:
             return
-        is_temporary = stream.failure.is_memory_shortage and self._is_background
-        if is_temporary and self._context.backend.explain_absent_memory():
-            self._retry_s = get_time_s() + MEMORY_RETRY_DELAY_S
-            self._close_stream()
+        if stream.failure.is_memory_shortage and self._is_background:
+            self.set_status("oversized")  # the ledger decides whether it waits or fails
         else:
             error = ApiError(503, "generation_failed", stream.failure.reason)
             self.fail_computation(error, is_interrupted=stream.failure.is_memory_shortage)
