@@ -3,9 +3,11 @@ import json
 import signal
 import subprocess
 import sys
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from layerpool.cli import batch_client
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.test_third_party_clients import run_node_script
 
@@ -180,3 +182,14 @@ async def test_the_command_names_a_bad_line(user, tmp_path):
     output, exit_code = await run_command(user, "run", path)
     assert (exit_code, output.startswith("error: file: line 3: ")) == (1, True)
     assert not list(tmp_path.glob("night.*.jsonl*"))
+
+
+async def test_the_timeout_of_an_upload_grows_with_its_size(tmp_path):
+    """Behind a proxy, the pool stores a file after the client has sent all of it."""
+    (path := tmp_path / "night.jsonl").write_bytes(bytes(10**7))
+    client = batch_client.BatchClient(Mock(urls=["url"]), None)
+    client._list_batches = AsyncMock(return_value=[])
+    client._fetch_json = AsyncMock(return_value={"id": "1", "endpoint": ""})
+    await client.submit_file(path, "24h", True, False, Mock())
+    timeout = client._fetch_json.call_args_list[0].kwargs["timeout"]
+    assert timeout.sock_read == batch_client.READ_TIMEOUT_S + 20

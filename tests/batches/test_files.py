@@ -36,7 +36,7 @@ def create_large_file(line_count):
 
 async def wait_for_keys(store, prefix, expected):
     async def list_keys():
-        return list(await store.get_prefix(prefix))
+        return list(await store.list_revisions(prefix))
 
     await wait_for_result(list_keys, expected)
 

@@ -94,7 +94,7 @@ async def test_batch_with_a_damaged_input_ends(user, gateway, store, is_cancelle
     assert batch.request_counts.failed == (10 if is_cancelled else 4)
     content = (await user.sdk.files.content(batch.error_file_id)).content
     damaged = [result for result in map(json.loads, content.splitlines()) if not result["line"]]
-    assert [result["custom_id"] for result in damaged] == [None] * 4
+    assert [result["custom_id"] for result in damaged] == [""] * 4
 
 
 async def test_ending_batches_take_turns(user, gateway, monkeypatch):

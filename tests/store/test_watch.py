@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -145,3 +146,19 @@ async def test_stream_reconnects_after_a_recovery(cluster):
         await cluster.store.commit({"a/key": b"1"})
         await wait_for_values(watch, {"a/key": b"1"})
         await wait_until(lambda: client.stream_endpoints)
+
+
+async def test_unexpected_errors_end_neither_a_read_nor_the_watcher(cluster, monkeypatch):
+    monkeypatch.setattr(etcd_watch, "ERROR_RETRY_DELAY_S", 0)
+    client = RecordingClient(cluster, [0])
+    store = EtcdStore(client, cluster.authority.pool_id)
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(TIMEOUT_S):
+        stack.push_async_callback(store.close)
+        with monkeypatch.context() as patch:
+            patch.setattr(client, "post", post := AsyncMock(return_value={}))  # a malformed answer
+            with pytest.raises(KeyError):
+                await store.get("a/1")
+            watch = store.watch_prefix("a/")
+            await wait_until(lambda: post.call_count > 2)
+        await wait_until(lambda: client.stream_endpoints)
+        assert not await watch.get_entries()

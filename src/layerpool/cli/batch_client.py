@@ -15,6 +15,7 @@ from layerpool.client import KeyedRequester, read_error_message
 from layerpool.errors import LayerpoolError
 
 READ_TIMEOUT_S = 60.0
+MIN_UPLOAD_BYTES_PER_S = 500_000
 DIGEST_FIELD = "layerpool_input_sha256"  # in a batch's metadata
 
 Batch = dict[str, Any]
@@ -35,10 +36,13 @@ class FileError(LayerpoolError):
         super().__init__(f"cannot {action} {path}: {error.strerror}")
 
 
+def _create_timeout(work_s: float = 0.0) -> aiohttp.ClientTimeout:
+    return aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S + work_s)
+
+
 @contextlib.asynccontextmanager
 async def open_batch_client(pool: PoolAccess) -> AsyncIterator[BatchClient]:
-    timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S)
-    async with aiohttp.ClientSession(timeout=timeout) as session:
+    async with aiohttp.ClientSession(timeout=_create_timeout()) as session:
         yield BatchClient(pool, session)
 
 
@@ -92,7 +96,11 @@ class BatchClient:
             with path.open("rb") as file:
                 form = aiohttp.FormData({"purpose": "batch"})
                 form.add_field("file", file, filename=path.name)
-                uploaded = await self._fetch_json("POST", url, "/v1/files", data=form)
+                # A proxy takes the whole file at once, and is silent while the pool stores it.
+                timeout = _create_timeout(path.stat().st_size / MIN_UPLOAD_BYTES_PER_S)
+                uploaded = await self._fetch_json(
+                    "POST", url, "/v1/files", data=form, timeout=timeout
+                )
             body = {
                 "input_file_id": uploaded["id"],
                 "endpoint": uploaded["endpoint"],

@@ -52,6 +52,7 @@ from layerpool.gateway.store_gate import StoreGate, create_store_gate
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address, PoolSettings
 from layerpool.store.interface import Store
+from layerpool.transport.tasks import restart_on_error
 
 SHUTDOWN_TIMEOUT_S = 0.1  # open streams are cut, and their clients resume elsewhere
 # SQLite's thread takes the GIL once per row. At Python's 5 ms, a busy event loop starves it.
@@ -140,7 +141,7 @@ async def serve_gateway(
             tasks.create_task(batches.supervise_forever())
             tasks.create_task(event_streams.keep_alive_forever())
             tasks.create_task(api_keys.synchronize_forever())
-            tasks.create_task(history.record_forever())
+            tasks.create_task(restart_on_error("the history", history.record_forever))
             tasks.create_task(reclaim_memory_forever(runner.server))
     finally:
         port.server = None

@@ -4,12 +4,16 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Coroutine
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any, NoReturn
 
 from layerpool.environment import get_time_s
 
 TIMER_TICK_S = 0.1
+RESTART_DELAY_S = 10.0
+
+logger = logging.getLogger(__name__)
 
 
 class TaskSet:
@@ -77,6 +81,16 @@ def _retrieve_error(task: asyncio.Task[None]) -> None:
     """Keep asyncio from logging an error that another error or a cancellation has superseded."""
     if not task.cancelled():
         task.exception()
+
+
+async def restart_on_error(name: str, run: Callable[[], Awaitable[None]]) -> NoReturn:
+    """Run optional work, whose failure must not stop the process."""
+    while True:
+        try:
+            await run()
+        except Exception:
+            logger.exception("%s has failed, and restarts in %g s", name, RESTART_DELAY_S)
+        await asyncio.sleep(RESTART_DELAY_S)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:

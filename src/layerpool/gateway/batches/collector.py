@@ -9,6 +9,7 @@ import msgspec
 
 from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.layout import BatchRecord, Content, FileRecord, Ticket
+from layerpool.gateway.batches.repair import repair_damaged_values
 from layerpool.ledger.retention import RetentionClock
 from layerpool.store.interface import Entry, Store, StoreUnavailableError
 
@@ -50,6 +51,7 @@ class Collector:
         while True:
             await asyncio.sleep(min(MAX_EXPIRY_INTERVAL_S, self._clock.retention.background_s / 12))
             with contextlib.suppress(StoreUnavailableError):
+                await repair_damaged_values(self._store)
                 await self._discard_idle_uploads()
                 await self._expire_records()
 
@@ -67,8 +69,9 @@ class Collector:
             await watch.wait_for_change(GARBAGE_INTERVAL_S)
 
     async def _list_input_ids(self) -> set[str]:
-        tickets = await layout.read_values(self._store, layout.TICKET_PREFIX, Ticket)
-        return {ticket.input_file_id for ticket in tickets.values()}
+        """Raise for a damaged ticket, since any file could be its input."""
+        entries = (await self._store.get_prefix(layout.TICKET_PREFIX)).values()
+        return {msgspec.msgpack.decode(entry.value, type=Ticket).input_file_id for entry in entries}
 
     async def _discard_idle_uploads(self) -> None:
         markers, now_s = await self._store.get_prefix(layout.UPLOAD_PREFIX), self._clock.uptime_s
@@ -100,6 +103,6 @@ class Collector:
             indexes = range(start, min(start + DELETE_KEY_COUNT, part_count))
             await self._store.commit({}, [layout.get_part_key(file_id, index) for index in indexes])
         prefix = f"{layout.PART_PREFIX}{file_id}/"
-        while entries := await self._store.get_prefix(prefix, DELETE_KEY_COUNT):
-            await self._store.commit({}, list(entries))
+        while revisions := await self._store.list_revisions(prefix, DELETE_KEY_COUNT):
+            await self._store.commit({}, list(revisions))
         await self._store.commit({}, [layout.GARBAGE_PREFIX + file_id])

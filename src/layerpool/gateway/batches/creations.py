@@ -71,11 +71,11 @@ class Creations:
         store_key = CREATION_PREFIX + key_id
         async with self._locks[key_id]:
             while True:
-                entry = await self._store.get(store_key)
+                revision = (await self._store.list_revisions(store_key)).get(store_key, 0)
                 if earlier := _find_same_call(call, await read_records()):
                     return earlier
                 record, writes = await prepare_record()
                 puts = {**writes.puts, store_key: msgspec.msgpack.encode(None)}
-                revisions = {**writes.expected_revisions, store_key: entry.revision if entry else 0}
+                revisions = {**writes.expected_revisions, store_key: revision}
                 if await self._store.commit(puts, writes.deletes, revisions) is not None:
                     return record

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import re
 from typing import Literal, TypeVar
@@ -11,9 +12,10 @@ import msgspec
 from layerpool.environment import get_random, get_unix_time_s
 from layerpool.gateway.http import ApiError
 from layerpool.gateway.requests.records import Api
-from layerpool.ledger.layout import HEAD_KEY, Head
+from layerpool.ledger.recovery import read_head
 from layerpool.models.interface import Model
 from layerpool.protocol.ledger import Failure, Usage
+from layerpool.store.damage import read_intact_entries
 from layerpool.store.interface import Store
 
 FILE_PREFIX = "files/records/"  # followed by the API key's id, as is `BATCH_PREFIX`
@@ -33,6 +35,7 @@ API_BY_ENDPOINT: dict[str, Api] = {
 BatchStatus = Literal["validating", "in_progress", "completed", "cancelled", "expired", "failed"]
 WaitReason = Literal["workers", "daily_token_limit", "store_full"]
 
+MAX_LOOP_VALUE_COUNT = 256  # more values are decoded on a thread
 BATCH_RECORD_BYTES = 1024  # without its metadata
 
 _ID_PATTERN = re.compile("(file-|batch_)[0-9a-f]{32}")
@@ -212,14 +215,19 @@ async def read_unfinished_batches(store: Store, key_id: str) -> list[BatchRecord
 
 
 async def read_values(store: Store, prefix: str, value_type: type[T]) -> dict[str, T]:
-    """Return the values by the last component of their keys."""
-    return {
-        store_key.rpartition("/")[2]: msgspec.msgpack.decode(entry.value, type=value_type)
-        for store_key, entry in (await store.get_prefix(prefix)).items()
-    }
+    """Return the intact values by the last component of their keys."""
+    entries, _ = await read_intact_entries(store, prefix)
+
+    def decode_values() -> dict[str, T]:
+        return {
+            store_key.rpartition("/")[2]: msgspec.msgpack.decode(entry.value, type=value_type)
+            for store_key, entry in entries.items()
+        }
+
+    is_slow = len(entries) > MAX_LOOP_VALUE_COUNT
+    return await asyncio.to_thread(decode_values) if is_slow else decode_values()
 
 
 async def read_uptime_s(store: Store) -> float:
     """Return the ledger's clock as of its last commit, which is at most a minute old."""
-    entry = await store.get(HEAD_KEY)
-    return msgspec.msgpack.decode(entry.value, type=Head).uptime_s if entry else 0.0
+    return (await read_head(store))[0].uptime_s

@@ -25,7 +25,7 @@ class Line(NamedTuple):
     line_index: int  # among the lines that are not blank
     number: int  # as an editor shows it; 0 if the stored line is damaged
     text: str
-    custom_id: str | None = None  # only a running batch sets it
+    custom_id: str = ""  # only a running batch sets it, for an intact line
 
 
 class Envelope(msgspec.Struct):

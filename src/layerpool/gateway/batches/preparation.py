@@ -63,8 +63,6 @@ def prepare_line(
     batch: BatchRecord, line: Line, key: ApiKey, model: Model
 ) -> PreparedLine | ApiError:
     """Return the endpoint's refusal instead of raising it. Too slow for the event loop."""
-    if not line.text:
-        return ApiError(500, "input_damaged", "the stored input is damaged; upload the line again")
     try:
         with fix_template_time(_get_creation_time(batch)):
             return _prepare_line(batch, line, key, model)

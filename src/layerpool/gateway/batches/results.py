@@ -41,7 +41,7 @@ class Answer(NamedTuple):
 class LineLabel(NamedTuple):
     line_index: int
     number: int
-    custom_id: str | None
+    custom_id: str
 
 
 async def gather_results(calls: Iterable[Awaitable[T]]) -> list[T]:
@@ -229,7 +229,7 @@ class ResultWriter:
         result = {
             "id": f"batch_req_{compute_line_digest(self.batch, label.line_index)[32:48].hex()}",
             "custom_id": label.custom_id,
-            "line": label.number or None,
+            "line": label.number,
             "response": response,
             "error": error,
         }

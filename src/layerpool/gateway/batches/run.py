@@ -64,6 +64,8 @@ class _StartedLine:
         return any(request.required_token_count for request in self.requests)
 
     def find_error(self) -> ApiError | Failure | None:
+        if not self.label.custom_id:  # so nobody could use its answer
+            return ApiError(500, "input_damaged", "the stored line is damaged; send it again")
         failures = (request.state.failure for request in self.requests)
         return self.error or next(map(convert_failure, filter(None, failures)), None)
 
@@ -226,6 +228,8 @@ class BatchRun:
     async def _resume_line(self, line: Line, requests: list[Request]) -> _StartedLine | None:
         """Return None if some of the line's choices must still be admitted."""
         started = _StartedLine(_create_label(line), requests)
+        if not line.text:
+            return started
         with self._isolate_error(started):
             if not await self._feeder.has_all_choices(requests):
                 return None

@@ -70,12 +70,14 @@ class FileSpace:
         files = await layout.read_values(store, layout.get_file_key(key_id, ""), FileRecord)
         contents = uploads | {file_id: record.content for file_id, record in files.items()}
         key_bytes = requests.get(key_id, SpaceClaims()).key_bytes
+        error_sizes = {batch_id: ticket.error_bytes for batch_id, ticket in tickets.items()}
         for batch_id, batch in batches.items():
             key_bytes += batch.estimate_size()
             if not batch.has_ended:
                 contents = {item.file_id: item for item in (batch.input, *batch.results)} | contents
-                key_bytes += tickets[batch_id].error_bytes if batch_id in tickets else 0
+                open_count = batch.input.line_count - sum(x.line_count for x in batch.results)
+                error_bytes = error_sizes.get(batch_id, 0) * open_count // batch.input.line_count
+                error_sizes[batch_id], key_bytes = error_bytes, key_bytes + error_bytes
         key_bytes += sum(max(content.stored_bytes, MIN_FILE_BYTES) for content in contents.values())
         unwritten_bytes = sum(claims.unwritten_bytes for claims in requests.values())
-        unwritten_bytes += sum(ticket.error_bytes for ticket in tickets.values())
-        return SpaceClaims(key_bytes, unwritten_bytes)
+        return SpaceClaims(key_bytes, unwritten_bytes + sum(error_sizes.values()))

@@ -11,15 +11,16 @@ import msgspec
 from layerpool.gateway.batches import layout
 from layerpool.gateway.batches.collector import Collector
 from layerpool.gateway.batches.feeder import Feeder
-from layerpool.gateway.batches.layout import Ticket
+from layerpool.gateway.batches.layout import BatchRecord, Ticket
 from layerpool.gateway.batches.run import BatchRun
 from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.ledger.service import LedgerService
 from layerpool.settings import PoolSettings
-from layerpool.store.interface import StoreUnavailableError
-from layerpool.transport.tasks import TaskSet, run_concurrently
+from layerpool.store.damage import log_damage
+from layerpool.store.interface import DamagedValueError, StoreUnavailableError
+from layerpool.transport.tasks import TaskSet, restart_on_error, run_concurrently
 
 LEDGER_INTERVAL_S = 0.25
 TICKET_INTERVAL_S = 1.0
@@ -56,8 +57,8 @@ class BatchSupervisor:
 
     async def _run_batches(self, service: LedgerService) -> None:
         tasks, collector = TaskSet(), Collector(self._store, service.ledger.clock)
-        tasks.start_task(collector.expire_forever())
-        tasks.start_task(collector.delete_garbage_forever())
+        tasks.start_task(restart_on_error("file expiry", collector.expire_forever))
+        tasks.start_task(restart_on_error("file deletion", collector.delete_garbage_forever))
         tasks.start_task(self._follow_tickets(service, tasks))
         await tasks.supervise_tasks()
 
@@ -89,8 +90,8 @@ class BatchSupervisor:
         while True:
             try:
                 await service.wait_for_commit()  # the store then has the last run's record
-                batch = await layout.read_batch(self._store, get_ticket().key_id, batch_id)
-                if not batch.has_ended:
+                batch = await self._read_intact_batch(get_ticket().key_id, batch_id)
+                if batch and not batch.has_ended:
                     registry, api_keys = self._registry, self._api_keys
                     await BatchRun(
                         batch, get_ticket, service, feeder, registry, api_keys
@@ -102,6 +103,15 @@ class BatchSupervisor:
             except Exception:
                 logger.exception("%s has stopped for %g s", batch_id, ERROR_RETRY_DELAY_S)
                 await asyncio.sleep(ERROR_RETRY_DELAY_S)
+
+    async def _read_intact_batch(self, key_id: str, batch_id: str) -> BatchRecord | None:
+        """A batch with a damaged record cannot continue, so it loses its ticket."""
+        try:
+            return await layout.read_batch(self._store, key_id, batch_id)
+        except DamagedValueError:
+            log_damage(layout.get_batch_key(key_id, batch_id))
+        await self._store.commit({}, [layout.TICKET_PREFIX + batch_id])
+        return None
 
 
 async def _wait_for_stop(service: LedgerService) -> None:

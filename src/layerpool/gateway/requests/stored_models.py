@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import zlib
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import msgspec
 
 from layerpool.models.directory import ModelDirectory, ModelSnapshot
 from layerpool.models.interface import Model, ModelManifest
-from layerpool.store.interface import Store
+from layerpool.store.interface import DamagedValueError, Store
 
 MODEL_PREFIX = "models/"
 PART_BYTES = 2**18  # before compression
@@ -34,8 +35,9 @@ async def save_model(store: Store, model: ModelDirectory) -> None:
     Coordinators may do this concurrently, since each part has the same content for all of them.
     """
     model_key = _get_model_key(model.manifest.digest, model.tokenizer_digest)
-    if await store.get(model_key):
-        return
+    with contextlib.suppress(DamagedValueError):
+        if await store.get(model_key):
+            return
     data = msgspec.msgpack.encode(model.snapshot.tokenizer_files, order="sorted")
     starts = range(0, len(data), PART_BYTES)
     for index, start in enumerate(starts):

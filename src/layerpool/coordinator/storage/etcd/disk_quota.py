@@ -13,7 +13,7 @@ from layerpool.coordinator.storage.control_state import COORDINATOR_PREFIX
 from layerpool.coordinator.storage.etcd.directory import REQUIRED_FREE_BYTES, WAL_SEGMENT_BYTES
 from layerpool.store.capacity import MAX_QUOTA_BYTES
 from layerpool.store.etcd_log import list_log_files
-from layerpool.store.interface import Store
+from layerpool.store.interface import DamagedValueError, Store
 
 DISK_PREFIX = "maintenance/disks/"  # followed by a coordinator's name
 MIN_CHANGE_FRACTION = 0.05  # a smaller change of a quota is not published
@@ -60,9 +60,14 @@ class DiskQuota:
 
         Raises `StoreUnavailableError`.
         """
+        try:
+            entries = await self._disks.get_entries()
+        except DamagedValueError:  # each coordinator then publishes its disk again
+            await self._store.commit({}, list(await self._store.list_revisions(DISK_PREFIX)))
+            raise
         disks = {
             store_key.removeprefix(DISK_PREFIX): msgspec.json.decode(entry.value, type=DiskState)
-            for store_key, entry in (await self._disks.get_entries()).items()
+            for store_key, entry in entries.items()
         }
         own, stored = await self._measure_own_disk(), disks.get(self._name)
         disks[self._name] = own
