@@ -6,6 +6,7 @@ import aiohttp
 import pytest
 from aiohttp import web
 
+from layerpool.gateway.http import ApiError
 from layerpool.gateway.requests.generation import Generation
 from layerpool.ledger import layout
 from layerpool.ledger.reading import read_active_states
@@ -46,7 +47,7 @@ def status_due(monkeypatch):
 
 
 async def wait_until_inactive(store):
-    await wait_for_result(lambda: read_active_states(store), {})
+    await wait_for_result(lambda: read_active_states(store), ({}, []))
 
 
 async def lose_confirmation(gateway, pending_response, monkeypatch):
@@ -149,3 +150,38 @@ async def test_background_request_gets_no_body_without_its_stored_confirmation(
         else:
             with pytest.raises(aiohttp.ClientPayloadError):
                 await response.read()
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [
+        "store outage",
+        pytest.param("crash", marks=pytest.mark.xfail(strict=True, reason="calls have no id")),
+    ],
+)
+async def test_background_response_that_the_openai_package_repeats_runs_once(
+    start_gateway, store, client, monkeypatch, cause
+):
+    """The package repeats a creation whose answer is cut after the stored confirmation."""
+
+    async def cut_answer(*arguments):
+        monkeypatch.undo()
+        if cause == "store outage":
+            raise ApiError(503, "store_unavailable", "the store does not answer")
+        has_confirmation.set()
+        await asyncio.Event().wait()
+
+    first, second, has_confirmation = await start_gateway(), await start_gateway(), asyncio.Event()
+    monkeypatch.setattr("layerpool.gateway.endpoints.responses.collect_response", cut_answer)
+    url, fields = f"{second.url}/v1/responses", {"input": "a", "max_output_tokens": 5}
+    options = {"json": fields | {"background": True}, "headers": {"X-Stainless-Lang": "python"}}
+    async with client.session.post(url, **options) as response:
+        if cause == "crash":
+            await has_confirmation.wait()
+            await second.kill()
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await response.read()
+    options["headers"]["X-Stainless-Retry-Count"] = "1"
+    await read_json(client.session.post(f"{first.url}/v1/responses", **options))
+    await wait_until_inactive(store)
+    assert await client.read_usage(first) == (1, len("user: a\n"), 5)

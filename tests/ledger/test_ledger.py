@@ -229,3 +229,30 @@ def test_finished_choice_with_a_reader_is_never_near_its_expiry(service_rate):
         threshold_s = harness.ledger.clock.get_expiry_threshold_s(is_background=False)
         assert harness.read_state("request").activity_s >= threshold_s + RETENTION.interactive_s
         harness.send_report("a", "request", "closed", 5, 5)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing records how much of its grant a gateway has sent")
+def test_stream_of_a_crashed_gateway_is_charged_only_its_tokens():
+    harness = start_request()
+    harness.send_report("a", "request", "running", 0, 10)
+    harness.lose_gateway("a")
+    assert count_charged_tokens(harness) == 10
+
+
+@pytest.mark.parametrize(
+    "stream_count",
+    [400, pytest.param(5000, marks=pytest.mark.xfail(strict=True, reason="saves share 500 kB/s"))],
+)
+def test_each_streamed_background_response_is_saved_within_three_seconds(stream_count):
+    harness, request_ids = start_request({}), [f"resp_{x:032x}" for x in range(stream_count)]
+    for request_id in request_ids:
+        harness.admit_request("a", create_admission(request_id, is_background=True))
+        for end in 50, 51:
+            harness.commit_log()
+            report = Report(request_id, 1, "running", create_chunk(0, end), is_watched=True)
+            harness.apply_report("a", report)
+    for _ in range(30):
+        harness.commit_log()
+        harness.ledger.handle_tick(0.1, is_serving=True)
+    harness.commit_log()
+    assert sum(harness.read_state(x).token_count == 51 for x in request_ids) == stream_count

@@ -148,3 +148,12 @@ def test_abandoned_request_is_refunded_to_each_of_its_days():
     harness.commit_log()
     usages = map(layout.decode_usage, harness.read_prefix(layout.DAILY_USAGE_PREFIX).values())
     assert [*usages, harness.read_usage()["key"]] == [Usage()] * 4
+
+
+def test_line_that_waits_for_space_frees_no_slot_of_other_requests():
+    harness = start_request({"max_concurrent_requests": 1})
+    choice = NewChoice("line", b"record", 1000, Usage(1, 0), 0)
+    line = harness.ledger.admit_batch_line("a", "key", choice, 1, {})
+    line.lacks_space = True
+    harness.ledger.accounts.index_request(line)
+    assert harness.admit_request("a", create_admission("new")).code == "concurrency_limit_exceeded"

@@ -12,7 +12,7 @@ from layerpool.security.key_digests import get_key_id
 from tests.gateway.conftest import admin_key, admin_session, api_key, session, start_gateway, store
 from tests.gateway.events import join_text, read_events, read_json
 from tests.gateway.fakes import FakeModel, get_expected_text, get_expected_token
-from tests.gateway.key_client import set_token_limit
+from tests.gateway.key_client import set_token_limit, wait_for_result
 from tests.models.tokenizer_files import create_document, write_tokenizer
 from tests.upgrade.old_requests import write_policy, write_request
 
@@ -97,30 +97,50 @@ async def test_request_of_version_2_is_not_counted_again(upgrade_gateway, sessio
     assert [sum(key[name] for key in keys) for name in names] == [0, 0, 30]
 
 
-@pytest.mark.parametrize("version", [1, 3, 4])
-async def test_cancellation_stops_a_response_from_before_an_upgrade(
-    upgrade_gateway, session, version
-):
-    """Without workers. Before 0.4.0, more tokens may have been sent, so it waits for a stall."""
-    fields = {"format_version": version, "api": "response", "values": create_checkpoint(9)}
-    fields["stall_timeout_s"] = 3600 if version == 4 else 1
-    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, **fields)
+async def test_cancellation_stops_a_response_from_before_an_upgrade(upgrade_gateway, session):
+    """Without workers. Version 4 has stored how many tokens were sent."""
+    fields = {"format_version": 4, "api": "response", "values": create_checkpoint(9)}
+    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, None, 3600, **fields)
     gateway.backend.token_limit = 0
     body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
     assert body["status"] == "cancelled"
     assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)
 
 
-async def test_cancellation_in_a_pool_that_refuses_requests_does_not_wait_for_a_stall(
-    upgrade_gateway, session, monkeypatch
+@pytest.mark.parametrize("is_stalled", [False, True])
+async def test_cancellation_without_workers_returns_and_loses_no_sent_token(
+    upgrade_gateway, start_gateway, session, monkeypatch, is_stalled
 ):
+    async def read_result():
+        body = await read_json(session.get(f"{gateway.url}/v1/responses/{RESPONSE_ID}"))
+        return body["status"], body["output"][0]["content"][0]["text"]
+
     monkeypatch.setattr("layerpool.gateway.requests.registry.RESTORE_TIMEOUT_S", 0.1)
     fields = {"format_version": 3, "api": "response", "values": create_checkpoint(9)}
-    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, None, 3600, **fields)
-    gateway.backend.token_limit, gateway.backend.refusal = 0, PoolUnavailableError("no worker")
+    stall_timeout_s = 1 if is_stalled else 3600
+    gateway = await upgrade_gateway(
+        RESPONSE_ID, {"max_tokens": 900}, None, stall_timeout_s, **fields
+    )
+    gateway.backend.token_limit = 0
+    gateway.backend.refusal = None if is_stalled else PoolUnavailableError("no worker")
     body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
-    assert body["status"] == "cancelled"
-    assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)
+    assert body["status"] == "in_progress"
+    await gateway.kill()
+    gateway = await start_gateway()
+    gateway.backend.token_limit = 9 + GRANT_TOKEN_COUNT
+    await wait_for_result(
+        read_result, ("cancelled", get_expected_text(SEED, 9 + GRANT_TOKEN_COUNT))
+    )
+
+
+@pytest.mark.xfail(strict=True, reason="version 3 has no count of the tokens that were sent")
+async def test_cancellation_keeps_over_a_grant_of_unstored_tokens(upgrade_gateway, session):
+    """The store has failed while the client received 600 tokens."""
+    fields = {"format_version": 3, "api": "response", "values": create_checkpoint(9)}
+    gateway = await upgrade_gateway(RESPONSE_ID, {"max_tokens": 900}, **fields)
+    gateway.backend.token_limit = 9 + GRANT_TOKEN_COUNT
+    body = await read_json(session.post(f"{gateway.url}/v1/responses/{RESPONSE_ID}/cancel"))
+    assert body["usage"]["output_tokens"] >= 600
 
 
 async def test_cancellation_after_an_upgrade_from_version_3_waits_for_only_one_grant(

@@ -55,6 +55,10 @@ async def end_started_response(request: web.Request, handler: Handler) -> web.St
     return request[_STARTED_RESPONSE]
 
 
+def is_sdk_request(request: web.Request) -> bool:
+    return _SDK_HEADER in request.headers
+
+
 async def wait_with_whitespace(
     request: web.Request, work: Coroutine[Any, Any, T], request_id: str | None = None
 ) -> T:
@@ -167,4 +171,4 @@ def _get_max_idle_s(request: web.Request) -> float | None:
     needs_failover = is_first_attempt and PROXY_RETRY_HEADER in request.headers
     if request.headers.get(_SDK_HEADER) == "js" and not needs_failover:
         return UNKNOWN_TIMEOUT_IDLE_S
-    return MAX_IDLE_S if _SDK_HEADER in request.headers else None
+    return MAX_IDLE_S if is_sdk_request(request) else None

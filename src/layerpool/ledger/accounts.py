@@ -46,7 +46,8 @@ class Account:
     exhausted: list[Request] = field(default_factory=list)  # they wait for daily tokens
     blocked: list[Request] = field(default_factory=list)  # they wait for space in the store
     oversized: list[Request] = field(default_factory=list)  # they wait for the workers' memory
-    queued: dict[Request, None] = field(default_factory=dict)  # without the lines of batches
+    started: dict[Request, None] = field(default_factory=dict)  # without the lines of batches
+    queued: dict[Request, None] = field(default_factory=dict)  # those without a token
     lines: dict[Request, None] = field(default_factory=dict)  # of batches; running or waiting
     queued_lines: dict[Request, None] = field(default_factory=dict)
 
@@ -104,6 +105,7 @@ class Accounts:
         _set_membership(account.waiting, request, is_waiting and not is_exhausted)
         _set_membership(account.exhausted, request, is_exhausted)
         for requests, is_member in (
+            (account.started, state.phase in STARTED_PHASES and not state.is_batch_line),
             (account.queued, request.is_queued and not state.is_batch_line),
             (account.lines, state.is_batch_line and state.phase in STARTED_PHASES),
             (account.queued_lines, request.is_queued and state.is_batch_line),
@@ -191,9 +193,7 @@ class Accounts:
         if self.count_free_tokens(key_id) < prompt_count + choice_count:
             return self.explain_token_shortage(key_id, prompt_count, choice_count)
         account, limit = self.by_key[key_id], self.get_limits(key_id).max_concurrent_requests
-        started_count = sum(map(len, (account.running, account.waiting, account.exhausted)))
-        started_count -= len(account.lines)
-        if limit is not None and started_count + choice_count > limit:
+        if limit is not None and len(account.started) + choice_count > limit:
             message = f"this API key is limited to {limit} concurrent requests"
             return Failure("concurrency_limit_exceeded", f"{message}; retry when one has ended")
         if queue_limit is None:

@@ -231,9 +231,15 @@ class RequestLedger:
     def cancel_request(self, request: Request) -> None:
         """Cancel an unfinished background request.
 
-        Clients see only the stored tokens of a background request, so none has more.
+        Clients see only the stored tokens of a background request. If an earlier release has sent
+        more, the request first computes them again.
         """
-        if request.state.is_background and request.accepts_tokens:
+        if not (request.state.is_background and request.accepts_tokens):
+            return
+        if request.lacks_sent_tokens:
+            request.update_state(is_cancelling=True)
+            self._save_request(request)
+        else:
             self._end_request(request, RequestPhase.CANCELLED)
 
     def fail_request(self, request: Request, failure: Failure) -> None:
@@ -320,6 +326,9 @@ class RequestLedger:
                 self._confirm_id(request)
                 needs_update = True
             self._apply_status(gateway_id, request, report)
+        is_cancelling = request.state.is_cancelling and request.state.phase in STARTED_PHASES
+        if is_cancelling and not request.lacks_sent_tokens:
+            request.set_phase(RequestPhase.CANCELLED)
         needs_update |= request.state.phase is not previous.phase
         if is_new_serial:
             # A new ledger gets such a report for every stream, and resumes wait behind its writes.

@@ -143,7 +143,7 @@ class RequestLoader:
                     waiter.set_exception(error)
                 await asyncio.sleep(READ_RETRY_DELAY_S)
                 continue
-            if state is not None:
+            if state is not None and request_id not in self._ledger.requests:  # that one is newer
                 self._ledger.add_request(request_id, state)
             for waiter in load.take_waiters():
                 waiter.set_result(state is not None)

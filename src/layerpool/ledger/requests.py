@@ -77,6 +77,13 @@ class Request:
         return self.state.phase not in FINAL_PHASES
 
     @property
+    def lacks_sent_tokens(self) -> bool:
+        """Whether an earlier release may have sent tokens of it that the store lacks."""
+        state = self.state
+        sent_count = max([state.initial_sent_count, *state.lost_grants.values()])
+        return state.phase in STARTED_PHASES and state.token_count < sent_count
+
+    @property
     def uncharged_count(self) -> int:
         """The reserved tokens that its key's usage does not include yet."""
         return max(self.state.reserved_count - self.state.charged_usage.completion_token_count, 0)

@@ -90,6 +90,7 @@ class RequestState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     token_count: int = 0
     # Clients of a background request from before an upgrade may have this many tokens.
     initial_sent_count: int = 0
+    is_cancelling: bool = False  # it is cancelled once it has those tokens again
     chunk_count: int = 0
     tail: Chunk = Chunk()  # the tokens after the last stored chunk
     cached_token_count: int | None = None  # set once

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import (
+    is_sdk_request,
     send_json_when_ready,
     start_response,
     wait_with_interim_responses,
@@ -29,7 +30,7 @@ from layerpool.gateway.requests.readers import read_tokens, wait_for_stored_end,
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.models.exact_json import decode_exact_json
 from layerpool.models.interface import JsonObject
-from layerpool.protocol.ledger import RequestPhase
+from layerpool.protocol.ledger import STARTED_PHASES, RequestPhase
 
 _Wait = Callable[[web.Request, Coroutine[Any, Any, ResponseBuilder]], Awaitable[ResponseBuilder]]
 
@@ -152,7 +153,13 @@ class ResponsesApi:
             generation, is_streamed = await self._admit_response(request)
         if is_streamed:
             return await self._send_stream(request, generation, cursor=-1)
-        return await self._send_object(request, generation)
+        try:
+            return await self._send_object(request, generation)
+        except BaseException:
+            # The openai packages hide the id of a cut answer, and repeat the creation.
+            if generation.record.is_background and is_sdk_request(request):
+                generation.set_status("abandoned")
+            raise
 
     async def _admit_response(self, request: web.Request) -> tuple[Generation, bool]:
         fields = await read_json_object(request)
@@ -224,10 +231,12 @@ class ResponsesApi:
 
     async def _cancel_response(self, request: web.Request) -> web.StreamResponse:
         response_id, key = request.match_info["id"], request[API_KEY]
-        await wait_with_whitespace(request, self._registry.restore_sent_tokens(response_id, key))
         state = await self._registry.change_request("cancel", response_id, key, ("response",))
         if state is None or not state.is_background:
             raise ApiError(400, "not_background", "only background responses can be cancelled")
+        if state.phase in STARTED_PHASES:
+            generation = await self._find_generation(request, False)
+            await wait_with_whitespace(request, self._registry.wait_for_cancellation(generation))
         return await self._send_object(request, await self._find_generation(request, False))
 
     async def _delete_response(self, request: web.Request) -> web.StreamResponse:

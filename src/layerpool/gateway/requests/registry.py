@@ -150,25 +150,17 @@ class GenerationRegistry:
             self._forget_request(request_id, key.id)
         return state
 
-    async def restore_sent_tokens(self, request_id: str, key: ApiKey) -> None:
-        """Wait until a background response has stored the tokens that an earlier release has sent.
+    async def wait_for_cancellation(self, generation: Generation) -> None:
+        """Wait while a cancelled response computes the tokens that an earlier release has sent.
 
-        It gives up at a stall, or once the pool has refused requests for `RESTORE_TIMEOUT_S`.
+        It gives up at a stall, or once the response could not run for `RESTORE_TIMEOUT_S`.
         """
-        self._check_id(request_id, ("response",))
-        state = await self._call_ledger(Access("read", request_id, key.id))
-        assert state is not None
-        sent_count = max([state.initial_sent_count, *state.lost_grants.values()])
-        if not state.is_background or state.token_count >= sent_count:
-            return
-        generation = await self.find_generation(request_id, key, ("response",))
         with self.attach_reader(generation, is_watcher=True):
             admitting_s = get_time_s()
-            while generation.visible_token_count < sent_count:
-                if self._backend.is_admitting():
+            while not (generation.has_ended or generation.error):
+                if self._backend.is_admitting() and generation.phase is RequestPhase.RUNNING:
                     admitting_s = get_time_s()
-                is_unavailable = get_time_s() - admitting_s > RESTORE_TIMEOUT_S
-                if generation.has_ended or generation.error or is_unavailable:
+                if get_time_s() - admitting_s > RESTORE_TIMEOUT_S:
                     return
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(generation.wait_for_change(), SUPERVISION_INTERVAL_S)
