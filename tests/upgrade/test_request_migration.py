@@ -12,6 +12,7 @@ from layerpool.migrations.requests import UNKNOWN_TOKENIZER_DIGEST
 from layerpool.migrations.runner import migrate_store
 from layerpool.protocol.ledger import RequestPhase, Usage
 from layerpool.store.sqlite import SqliteStore
+from tests.store.damage import damage_value
 from tests.upgrade.old_requests import (
     KEY_ID,
     create_counts,
@@ -60,6 +61,20 @@ async def test_output_is_the_longest_stored_prefix(store):
     assert (state.phase, state.token_count, state.pipeline_id) == (RequestPhase.RUNNING, 20, 4)
     assert (state.charged_usage, [*state.lost_grants.values()]) == (Usage(1, 3, 0, 25), [25])
     assert not await store.get_prefix("requests/") | await store.get_prefix("checkpoints/")
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+async def test_damaged_values_stop_no_upgrade(store, has_checksum):
+    for request_id in "cmpl-1", "cmpl-2", "cmpl-3":
+        await write_request(store, request_id, {"checkpoints/": create_run(0, 10)})
+    shared_keys = "requests/recent/v1/0/0", "token-reservations/v2/key", "usage/key"
+    for key in "requests/cmpl-1", "checkpoints/cmpl-2", *shared_keys:
+        await store.commit({key: b"\x85damaged"})
+        if has_checksum:
+            await damage_value(store, key)
+    await migrate_store(store, "")
+    assert list(await store.get_prefix(layout.INACTIVE_PREFIX)) == ["ledger/inactive/cmpl-3"]
+    assert not await store.list_revisions("requests/")
 
 
 async def test_large_request_is_split_into_bounded_values(store):
