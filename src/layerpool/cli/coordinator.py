@@ -238,6 +238,7 @@ def _find_data_directory(
         return path
     if not cluster_path and DEFAULT_CLUSTER_PATH.exists() and not (path / STATE_FILE_NAME).exists():
         cluster_path = DEFAULT_CLUSTER_PATH
+        typer.echo(f"{path} has no pool, so this applies to that of {cluster_path}.", err=True)
     return find_coordinator_directory(cluster_path) if cluster_path else path
 
 

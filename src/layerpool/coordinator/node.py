@@ -17,6 +17,7 @@ from layerpool.coordinator.administration.backup import (
     prepare_backup,
     release_etcd_for_restore,
 )
+from layerpool.coordinator.administration.model_change import CheckModel, check_model_access
 from layerpool.coordinator.commands import GetDirectoryId, get_directory_id
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.identity.access import AccessService
@@ -254,6 +255,10 @@ def _register_local_handlers(
     async def handle_backup_request(_: PrepareBackup, peer: object) -> str:
         return await prepare_backup(node.store, node.state.authority, data_directory)
 
+    async def handle_model_check(request: CheckModel, peer: object) -> None:
+        await asyncio.to_thread(check_model_access, request, data_directory)
+
+    server.add_handler(CheckModel, "coordinator", handle_model_check)
     server.add_handler(GetDirectoryId, "coordinator", handle_id_request)
     server.add_handler(PrepareBackup, "coordinator", handle_backup_request)
     server.add_handler(ConfirmStore, "coordinator", node.guard.confirm_store)

@@ -16,8 +16,8 @@ from pathlib import Path
 import msgspec
 
 from layerpool.coordinator.administration.model_change import (
+    follow_model_files,
     has_pool_model,
-    identify_model,
     keep_model_stored,
     prepare_pool_model,
     read_lease_condition,
@@ -30,6 +30,7 @@ from layerpool.coordinator.identity.address_change import wait_for_address_chang
 from layerpool.coordinator.identity.https import HttpsPort, get_api_url, load_custom_tls_context
 from layerpool.coordinator.membership.witnesses import WitnessService
 from layerpool.coordinator.model_files.model_source import open_or_import_model
+from layerpool.coordinator.model_files.pool_model import identify_model
 from layerpool.coordinator.node import (
     CoordinatorNode,
     open_node,
@@ -120,7 +121,8 @@ async def serve_pool(
     async def serve_models(node: CoordinatorNode, https: HttpsSettings) -> None:
         nonlocal model
         port = HttpPort(Address(config.host, config.http_port), https.context)
-        async with port.listen():
+        follow_files = follow_model_files(data_directory, node.policies, lambda: model)
+        async with port.listen(), run_in_background(follow_files):
             while True:
                 model = await prepare_pool_model(config, node.store, node.policies, model)
                 async with run_in_background(keep_model_stored(node.store, model)):

@@ -9,7 +9,8 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn
 
-from layerpool.coordinator.model_files.model_source import find_current_import, open_or_import_model
+from layerpool.coordinator.model_files.model_source import find_current_import
+from layerpool.coordinator.model_files.pool_model import load_pool_model
 from layerpool.coordinator.state import POLICY_FILE_NAME
 from layerpool.coordinator.storage.policy import PolicyCache
 from layerpool.errors import LayerpoolError
@@ -81,7 +82,7 @@ def _find_changed_model(source: str | None, state_directory: Path) -> Path | Non
         return Path(source)
     if source != policy.model_source:
         logger.warning("serving %s, which `layerpool change-model` selected", policy.model_source)
-    return open_or_import_model(policy.model_source, path.parent).path
+    return load_pool_model(policy.model, policy.model_source, path.parent).path
 
 
 def _import_model(source: str, state_directory: Path) -> Path:

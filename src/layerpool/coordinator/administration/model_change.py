@@ -1,8 +1,9 @@
 """Replaces the model of a pool, and keeps its keys, nodes and stored requests.
 
-The policy names the new model and marks the plans as stale. Each coordinator then stops serving,
-which ends its lease, but keeps its etcd member. When no lease is left, the plans are deleted and
-the coordinators serve the new model. Only a coordinator with the pool's model gets a new lease.
+Once one coordinator has opened the new model, the policy names it and marks the plans as stale.
+Each coordinator then stops serving, which ends its lease, but keeps its etcd member. When no lease
+is left, the plans are deleted and the coordinators serve the new model. Only a coordinator with the
+pool's model gets a new lease.
 """
 
 from __future__ import annotations
@@ -10,15 +11,29 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import os
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
-from layerpool.coordinator.administration.ownership import inherit_directory_owner
+from layerpool.coordinator.administration.ownership import (
+    act_as_directory_owner,
+    inherit_directory_owner,
+)
 from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.identity.access import ChangeModel
+from layerpool.coordinator.model_files.layer_files import SCAN_INTERVAL_S, run_in_daemon_thread
 from layerpool.coordinator.model_files.model_source import open_or_import_model, pin_source
+from layerpool.coordinator.model_files.pool_model import (
+    check_model_files,
+    find_pool_model,
+    identify_model,
+    load_pool_model,
+    match_pool_tokenizer,
+)
 from layerpool.coordinator.state import POLICY_FILE_NAME, read_coordinator_state
 from layerpool.coordinator.storage.control_state import (
     LAYOUT_KEY,
@@ -31,31 +46,25 @@ from layerpool.coordinator.storage.pool_store import open_pool_store
 from layerpool.errors import LayerpoolError
 from layerpool.gateway.requests.stored_models import save_model
 from layerpool.models.directory import ModelDirectory
+from layerpool.models.files import ModelError
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.protocol.plans import PoolLayout
 from layerpool.security.files import decode_document
-from layerpool.security.rpc import CoordinatorUnavailableError
+from layerpool.security.rpc import CoordinatorUnavailableError, Request
 from layerpool.store.interface import Store, StoreUnavailableError
 
 POLL_INTERVAL_S = 0.1
 LOAD_RETRY_DELAY_S = 10.0
 SAVE_RETRY_DELAY_S = 1.0
-SECOND_IMPORTS_DIRECTORY = "models/second"
 
 logger = logging.getLogger(__name__)
 
 
-def identify_model(model: Model) -> ModelIdentity:
-    manifest = model.manifest
-    return ModelIdentity(
-        manifest.name,
-        manifest.digest,
-        model.tokenizer_digest,
-        manifest.revision,
-        manifest.max_context_tokens,
-        model.original_tokenizer_digest if isinstance(model, ModelDirectory) else "",
-        msgspec.json.encode(manifest.config).decode(),
-    )
+class CheckModel(Request):
+    """Refused unless the coordinator's process can open the model without an import."""
+
+    model: ModelIdentity
+    source: str
 
 
 async def request_model_change(data_directory: Path, source: str) -> ModelIdentity:
@@ -65,12 +74,18 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
         directory = open_or_import_model(source, data_directory, applies_config=True)
     directory.tokenizer.check_template()
     model = identify_model(directory)
+    logger.info("verifying the files in %s", directory.path)
+    check_model_files(directory, model, reads_content=True)
     source = pin_source(source, model.revision)
     try:
-        await call_local_coordinator(data_directory, ChangeModel(model, source), object)
+        for request in (CheckModel(model, source), ChangeModel(model, source)):
+            await call_local_coordinator(data_directory, request, object)
     except CoordinatorUnavailableError:
         if state.store_kind != "sqlite":
             raise
+        with act_as_directory_owner(data_directory):
+            if os.path.exists(data_directory):  # otherwise it sees other paths, as in a container
+                check_model_access(CheckModel(model, source), data_directory)
         with inherit_directory_owner(data_directory):
             async with open_pool_store(data_directory) as store:
                 policies = PolicyCache(data_directory / POLICY_FILE_NAME)
@@ -78,6 +93,49 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
                     store, lambda policy: policy.change_model(model, source)
                 )
     return model
+
+
+def check_model_access(request: CheckModel, data_directory: Path) -> None:
+    try:
+        find_pool_model(request.model, request.source, data_directory)
+    except ModelError as error:
+        raise LayerpoolError(
+            f"the pool keeps its model, because the coordinator cannot open the new one: {error}; "
+            "move it to a directory that the coordinator's account can read"
+        ) from error
+
+
+async def follow_model_files(
+    data_directory: Path, policies: PolicyCache, get_model: Callable[[], ModelDirectory]
+) -> None:
+    """Give the served model another directory when the pool's source changes, or files vanish.
+
+    Equal weights need no interruption, and the present directory serves until the other is open.
+    """
+    source = policies.current.model_source if policies.current else ""
+    handled_state: tuple[str, list[int]] = source, []
+    while True:
+        await asyncio.sleep(SCAN_INTERVAL_S)
+        policy, model = policies.current, get_model()
+        if not (policy and policy.model_source and policy.can_serve(identify_model(model))):
+            continue
+        source = policy.model_source
+        missing_layers = await run_in_daemon_thread(model.list_missing_layers)
+        if (source, missing_layers) == handled_state:
+            continue
+        try:
+            other = await run_in_daemon_thread(
+                partial(load_pool_model, policy.model, source, data_directory)
+            )
+        except (LayerpoolError, OSError) as error:
+            logger.warning("still reading the weights from %s: %s", model.path, error)
+            await asyncio.sleep(LOAD_RETRY_DELAY_S)
+            continue
+        other_missing_layers = await run_in_daemon_thread(other.list_missing_layers)
+        if other.path != model.path and {*other_missing_layers} <= {*missing_layers}:
+            logger.info("reading the weights from %s instead of %s", other.path, model.path)
+            model.path, missing_layers = other.path, other_missing_layers
+        handled_state = source, missing_layers
 
 
 async def keep_model_stored(store: Store, model: ModelDirectory) -> None:
@@ -125,7 +183,7 @@ async def prepare_pool_model(
 ) -> ModelDirectory:
     """Return the pool's model once it can be served; that is `model` unless it was replaced."""
     if policies.current is not None:
-        model = await asyncio.to_thread(_match_pool_tokenizer, model, policies.current)
+        model = await asyncio.to_thread(match_pool_tokenizer, model, policies.current.model)
     identity = identify_model(model)
     while (policy := policies.current) is not None and not policy.can_serve(identity):
         if policy.has_stale_plans:
@@ -142,7 +200,9 @@ async def prepare_pool_model(
             config.model,
         )
         try:
-            model = await asyncio.to_thread(_load_model, config, policy)
+            model = await asyncio.to_thread(
+                load_pool_model, policy.model, policy.model_source, Path(config.data_directory)
+            )
             identity = identify_model(model)
         except (LayerpoolError, OSError) as error:
             logger.error(
@@ -175,38 +235,6 @@ def _get_pool_manifest(
         config_values = msgspec.json.decode(policy.model_config_json)
         manifest = msgspec.structs.replace(manifest, config=config_values)
     return msgspec.structs.replace(manifest, name=name, max_context_tokens=token_count)
-
-
-def _match_pool_tokenizer(model: ModelDirectory, policy: PoolPolicy) -> ModelDirectory:
-    """Return `model` with the tokenizer that the pool uses.
-
-    A pool that has the checkpoint's original tokenizer keeps it, and so its prompts.
-    """
-    if policy.model.is_same_model(identify_model(model)):
-        return model
-    original = ModelIdentity("", model.manifest.digest, model.original_tokenizer_digest)
-    if not policy.model.is_same_model(original):
-        return model
-    logger.warning(
-        "the pool's tokenizer lacks settings of tokenizer_config.json; to apply them, run "
-        "`layerpool model import`, and `layerpool change-model` with its directory"
-    )
-    return model.restore_original_tokenizer()
-
-
-def _load_model(config: CoordinatorConfig, policy: PoolPolicy) -> ModelDirectory:
-    source, data_directory = policy.model_source, Path(config.data_directory)
-    model = open_or_import_model(source, data_directory, allows_original_tokenizer=True)
-    model = _match_pool_tokenizer(model, policy)
-    is_same_model = policy.model.is_same_model(identify_model(model))
-    if not is_same_model and model.manifest.digest == policy.model_digest:
-        # An import with the original tokenizer counts as current, but the pool has the other one.
-        model = open_or_import_model(
-            source, data_directory / SECOND_IMPORTS_DIRECTORY, applies_config=True
-        )
-    if not policy.model.is_same_model(identify_model(model)):
-        raise LayerpoolError(f"{source} has other weights or another tokenizer on this machine")
-    return model
 
 
 async def _delete_stale_plans(store: Store) -> None:

@@ -17,11 +17,7 @@ def inherit_directory_owner(directory: Path) -> Iterator[None]:
 
     The lock file and the imports are always included, since a killed command can have left them.
     """
-    if (
-        sys.platform == "win32"
-        or os.geteuid()
-        or not (directory.is_dir() and directory.stat().st_uid)
-    ):
+    if sys.platform == "win32" or not _is_root_in_foreign_directory(directory):
         yield
         return
     owner = directory.stat()
@@ -38,6 +34,33 @@ def inherit_directory_owner(directory: Path) -> Iterator[None]:
         for descriptor, path, inode in _iterate_root_entries(directory):
             if (name := path.name, inode) not in previous_entries:
                 os.chown(name, owner.st_uid, owner.st_gid, dir_fd=descriptor, follow_symlinks=False)
+
+
+@contextmanager
+def act_as_directory_owner(directory: Path) -> Iterator[None]:
+    """Limit root to the file permissions of the owner of `directory` during the block."""
+    if sys.platform == "win32" or not _is_root_in_foreign_directory(directory):
+        yield
+        return
+    import pwd
+
+    owner, group_id, group_ids = directory.stat(), os.getegid(), os.getgroups()
+    os.setgroups([])
+    with suppress(KeyError):  # a numeric user id needs no account
+        account = pwd.getpwuid(owner.st_uid)
+        os.initgroups(account.pw_name, account.pw_gid)
+    os.setegid(owner.st_gid)
+    os.seteuid(owner.st_uid)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(group_id)
+        os.setgroups(group_ids)
+
+
+def _is_root_in_foreign_directory(directory: Path) -> bool:
+    return not os.geteuid() and directory.is_dir() and directory.stat().st_uid != 0
 
 
 def _iterate_root_entries(directory: Path) -> Iterator[tuple[int, Path, int]]:

@@ -4,12 +4,32 @@ from __future__ import annotations
 
 import asyncio
 import math
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
 
 from layerpool.environment import get_time_s, sleep, start_thread
 from layerpool.models.interface import Model
 
 SCAN_INTERVAL_S = 1.0
 SCAN_TIMEOUT_S = 5.0
+
+T = TypeVar("T")
+
+
+async def run_in_daemon_thread(function: Callable[[], T]) -> T:
+    """Unlike `asyncio.to_thread`, this lets the process exit while a file system hangs."""
+    future: Future[T] = Future()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    start_thread(run_function, "model-files")
+    return await asyncio.wrap_future(future)
 
 
 class LayerFileMonitor:

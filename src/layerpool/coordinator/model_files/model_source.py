@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import os
 from hashlib import sha256
 from itertools import chain, count
 from pathlib import Path
@@ -67,10 +68,23 @@ def open_or_import_model(
 
 
 def pin_source(source: str, revision: str) -> str:
-    """Return an absolute path, or a name with its revision."""
-    if (path := Path(source).expanduser()).exists():
-        return str(path.resolve())
-    return f"{source.partition('@')[0]}@{revision}" if revision else source
+    """Return a name with its revision, or an absolute path.
+
+    The path keeps its links, since their targets may differ between machines.
+    """
+    path = Path(source).expanduser()
+    if revision and not os.path.exists(path):
+        return f"{source.partition('@')[0]}@{revision}"
+    return str(resolve_source(source) if ".." in path.parts else path.absolute())
+
+
+def resolve_source(source: str) -> Path:
+    """Follow links, except the one that gives a GGUF file its name, as in a Hugging Face cache."""
+    path = Path(source).expanduser()
+    target = Path(os.path.realpath(path))
+    if path.suffix.lower() == ".gguf" != target.suffix.lower() and not os.path.isdir(path):
+        return path.parent.resolve() / path.name
+    return target
 
 
 def _restore_missing_layers(source: str, model: ModelDirectory) -> None:
@@ -92,10 +106,11 @@ def _find_model_directory(
     source: str, data_directory: Path, applies_config: bool, allows_original: bool
 ) -> Path:
     path = Path(source).expanduser()
-    if (path / MANIFEST_FILE_NAME).exists():
+    if os.path.exists(path / MANIFEST_FILE_NAME):
         return path
-    if path.exists() or _get_import_directory(str(path.resolve()), data_directory).exists():
-        source = str(path.resolve())
+    resolved_source = str(resolve_source(source))
+    if os.path.exists(path) or _get_import_directory(resolved_source, data_directory).exists():
+        source = resolved_source
     elif "@" in source:  # the import of NAME may be at that revision
         name, _, revision = source.partition("@")
         directory = _get_import_directory(name, data_directory)
@@ -131,8 +146,8 @@ def find_current_import(
         if path.exists() and not path.stat().st_size:  # lost in a power failure
             path.unlink()
     imports = [path for path in paths if (path / MANIFEST_FILE_NAME).exists()]
-    imports.sort(key=_get_last_use_ns, reverse=True)
-    if Path(source).exists():
+    imports.sort(key=get_last_use_ns, reverse=True)
+    if os.path.exists(source) and os.access(source, os.R_OK):
         return _update_imports(
             Path(source), first_directory, imports, applies_config, allows_original
         )
@@ -140,7 +155,9 @@ def find_current_import(
         _import_checkpoint(source, first_directory, allows_original)
         return first_directory
     if Path(source).is_absolute():
-        logger.warning("checkpoint %s is missing; serving its import %s", source, imports[0])
+        logger.warning(
+            "checkpoint %s is missing or unreadable; serving its import %s", source, imports[0]
+        )
     else:
         _report_revision(source, open_model(imports[0]).manifest.revision)
     return imports[0]
@@ -210,7 +227,7 @@ def _is_unchanged_file(source: Path, directory: Path) -> bool:
     return source.is_file() and source.stat().st_ctime_ns < import_time_ns
 
 
-def _get_last_use_ns(directory: Path) -> int:
+def get_last_use_ns(directory: Path) -> int:
     stamp_path = directory / SOURCE_STAMP_FILE_NAME
     return (
         (stamp_path if stamp_path.exists() else directory / MANIFEST_FILE_NAME).stat().st_mtime_ns
