@@ -1,6 +1,7 @@
 """A gateway trusts its cached keys for a bounded time, and a revoked key commits nothing."""
 
 import asyncio
+import json
 
 import pytest
 
@@ -9,6 +10,7 @@ from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.security.key_digests import get_key_id
 from tests.gateway.events import read_json
 from tests.gateway.fakes import wait_until
+from tests.store.damage import damage_value
 
 
 @pytest.mark.parametrize("path", ["/v1/models", "/v1/files", "/admin/join", "/admin/status"])
@@ -76,3 +78,46 @@ async def test_commit_without_conditions_survives_a_change_of_its_key_but_no_rev
     with pytest.raises(ApiError, match="revoked"):
         await commit({"flag": b"second"})
     assert (await store.get("flag")).value == b"first"
+
+
+def post_after_change(gateway, session, path, body, change):
+    """Send the body once `change` has followed the request's authentication."""
+    is_authenticated, authenticate_key = asyncio.Event(), gateway.api_keys.authenticate_key
+
+    async def record_authentication(secret):
+        key = await authenticate_key(secret)
+        is_authenticated.set()
+        return key
+
+    async def generate_body():
+        yield b" "
+        await is_authenticated.wait()
+        await change
+        yield json.dumps(body).encode()
+
+    gateway.api_keys.authenticate_key = record_authentication
+    return session.post(gateway.url + path, data=generate_body())
+
+
+async def test_key_is_checked_again_after_a_slow_body(gateway, session, api_key):
+    revocation = gateway.api_keys.revoke_key(get_key_id(api_key))
+    response = post_after_change(gateway, session, "/tokenize", {"prompt": "a"}, revocation)
+    await read_json(response, 401)
+
+
+async def test_slow_body_does_not_keep_a_removed_cache_group(gateway, create_client):
+    client = await create_client(cache_group="team")
+    change = gateway.api_keys.update_key(client.key_id, {"cache_group": None})
+    body = {"prompt": "a", "max_tokens": 1}
+    await read_json(post_after_change(gateway, client.session, "/v1/completions", body, change))
+    assert [stream.request.cache_group for stream in gateway.backend.streams] == [client.key_id]
+
+
+async def test_damaged_key_fails_only_itself(start_gateway, store, create_client):
+    damaged, intact, revoked = [await create_client() for _ in range(3)]
+    await damage_value(store, f"keys/{damaged.key_id}")
+    gateway = await start_gateway()
+    await read_json(damaged.post_completion(gateway, max_tokens=1), 401)
+    await read_json(intact.post_completion(gateway, max_tokens=1))
+    await ApiKeys(store).revoke_key(revoked.key_id)
+    await wait_until(lambda: gateway.api_keys.is_revoked(revoked.key_id))

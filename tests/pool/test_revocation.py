@@ -35,15 +35,15 @@ def get_address(pool, host):
     return Address(endpoint.address, endpoint.pool_port)
 
 
-async def download_chunk(endpoint, address, retried_errors=CONNECTION_ERRORS):
-    """Request the start of layer 0 until it arrives."""
+async def download_chunk(endpoint, address, retried_errors=CONNECTION_ERRORS, status="ok"):
+    """Request the start of layer 0 until it arrives, or the answer has `status`."""
     async with asyncio.timeout(TIMEOUT_S):
         while True:
             with contextlib.suppress(*retried_errors):
                 async with endpoint.connect(address, "weights") as connection:
                     connection.send(WeightRequest(0, 0, 1000, TrafficClass.URGENT))
                     chunk, payload = await connection.receive_expected(WeightChunk)
-                    if chunk.status == "ok":
+                    if chunk.status in ("ok", status):
                         return bytes(payload)
             await asyncio.sleep(0.1)
 
@@ -90,9 +90,26 @@ async def test_restarted_origin_refuses_a_worker_that_was_revoked_in_its_absence
     run_token_command(pool, "revoke-node", "desk-0")
     pool.kill_host(coordinator)
     pool.start_host("origin")
-    with pytest.raises(PeerRefusedError, match="has not registered"):
-        await download_chunk(endpoint, origin_address, retried_errors=(OSError,))
+    assert await download_chunk(endpoint, origin_address, (OSError,), "busy") == b""
     pool.start_host(coordinator)
     await download_chunk(create_endpoint(pool, "desk-1"), origin_address)
     with pytest.raises(PeerRefusedError, match="is revoked"):
         await download_chunk(endpoint, origin_address, retried_errors=())
+
+
+async def test_worker_without_a_coordinator_serves_neither_weights_nor_cache(start_pool):
+    pool = start_pool(workers=2)
+    coordinator, endpoint = pool.spec.coordinator_names[0], create_endpoint(pool, "desk-0")
+    origin_address = get_address(pool, "origin")
+    assert await download_chunk(endpoint, origin_address)
+    pool.kill_host(coordinator)
+    async with asyncio.timeout(TIMEOUT_S):
+        with pytest.raises(PeerRefusedError, match="cannot tell which nodes are revoked"):
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    async with endpoint.connect(get_address(pool, "desk-1"), "cache") as connection:
+                        await asyncio.wait_for(connection.receive(), 1)
+        while await download_chunk(endpoint, origin_address, status="busy"):
+            await asyncio.sleep(0.1)
+    pool.start_host(coordinator)
+    assert await download_chunk(endpoint, origin_address)

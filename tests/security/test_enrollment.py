@@ -21,6 +21,7 @@ from layerpool.coordinator.identity.access import (
     format_pool_token,
 )
 from layerpool.coordinator.node import open_node
+from layerpool.coordinator.storage.beacon import open_beacon
 from layerpool.coordinator.storage.policy import ModelIdentity
 from layerpool.coordinator.storage.store_guard import ConfirmStore
 from layerpool.errors import LayerpoolError
@@ -29,8 +30,12 @@ from layerpool.protocol.messages import PROTOCOL_VERSION
 from layerpool.security import certificates
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.security.credentials import create_tls_context, issue_credentials
-from layerpool.security.enrollment import load_or_enroll
-from layerpool.security.rpc import RequestRefusedError, call_coordinator
+from layerpool.security.enrollment import call_with_token, load_or_enroll
+from layerpool.security.rpc import (
+    CoordinatorUnavailableError,
+    RequestRefusedError,
+    call_coordinator,
+)
 from layerpool.security.tokens import format_join_token, parse_join_token
 from layerpool.settings import Address
 from tests.coordinator.cluster import find_free_ports, wait_until
@@ -265,3 +270,29 @@ async def test_printed_token_of_an_earlier_release_gets_an_expiry(config, tmp_pa
     async with open_pool(config):
         with pytest.raises(RequestRefusedError, match="expired"):
             await load_or_enroll(tmp_path / "late", "late", token)
+
+
+async def test_expired_coordinator_token_enrolls_only_at_a_coordinators_address(
+    config, monkeypatch
+):
+    async with open_pool(config) as (node, _):
+        known_address = Address("127.0.0.1", find_free_ports(4))
+        await node.policies.update_policy(
+            node.store, lambda x: x.coordinators.update(c1=known_address)
+        )
+        text = format_current_token(node.state.authority, node.policies.current, "coordinator")
+        token = parse_join_token(text)
+
+        def create_request(address, proofs):
+            fields = "digest", "", False, __version__, PROTOCOL_VERSION, "", proofs
+            return EnrollCoordinator("c1", token.token_id, token.secret, address, *fields)
+
+        advance_clock(monkeypatch, 49)
+        with pytest.raises(RequestRefusedError, match="expired at"):
+            await call_as_administrator(node, create_request(Address("127.0.0.1", 1), []))
+        with pytest.raises(CoordinatorUnavailableError, match="needs a UDP datagram"):
+            await call_as_administrator(node, create_request(known_address, [bytes(32)]))
+        async with open_beacon(known_address) as beacon:
+            request = create_request(known_address, beacon.address_proofs)
+            with pytest.raises(RequestRefusedError, match="store is SQLite"):  # the next check
+                await call_with_token(token, tuple, request, object)

@@ -178,7 +178,14 @@ async def open_node(
             await _move_to_etcd(node, sqlite_store, store, store_kind, data_directory)
         _register_local_handlers(server, node, data_directory)
         access = AccessService(
-            state, credentials, store, policies, guard, lambda: peer_list.file.peers, rejoin_check
+            state,
+            credentials,
+            store,
+            policies,
+            guard,
+            beacon,
+            lambda: peer_list.file.peers,
+            rejoin_check,
         )
         access.register_handlers(server)
         stack.callback((await server.start_listener(listen_address)).close)

@@ -103,7 +103,6 @@ from layerpool.protocol.status import Diagnosis, NodeStatus, PoolStatus
 from layerpool.security.interface import Credentials, PeerIdentity
 from layerpool.settings import Address, CoordinatorSettings
 from layerpool.store.interface import Commit, Store, StoreUnavailableError
-from layerpool.transport.channel_gate import ChannelGate
 from layerpool.transport.connection import Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint, Handler
 from layerpool.transport.tasks import TaskSet
@@ -147,7 +146,7 @@ class Coordinator:
     ) -> None:
         """`is_voting` is for a coordinator that runs a member of the store."""
         self.api_keys = ApiKeys(store)
-        self._channel_gate = ChannelGate(is_policy_current)
+        self._is_policy_current = is_policy_current
         self._witnesses = witnesses
         self._is_voting = is_voting
         self._list_enrolled_addresses = list_enrolled_addresses
@@ -221,13 +220,15 @@ class Coordinator:
         self._last_report = self._create_report()  # as last broadcast
 
     async def run(self) -> None:
-        weight_server = WeightServer(self._endpoint.link, lambda layer: None, self._model)
+        weight_server = WeightServer(
+            self._endpoint.link, lambda layer: None, self._model, self._is_policy_current
+        )
         handlers: dict[str, Handler] = {
             "control": self._workers.serve_worker,
             "peer": self._serve_gateway,
             "ledger": self._ledger_host.serve_gateway,
-            "history": self._channel_gate.guard_handler(self._history_replicator.serve_peer),
-            "weights": self._channel_gate.guard_handler(weight_server.serve_weights),
+            "history": self._history_replicator.serve_peer,
+            "weights": weight_server.serve_weights,
         }
         self._apply_revoked_certificates()
         async with self._endpoint.listen(
@@ -479,7 +480,7 @@ class Coordinator:
     def _apply_revoked_certificates(self) -> None:
         revoked_certificates = self._get_revoked_certificates()
         self._endpoint.set_revoked_certificates(revoked_certificates)
-        self._workers.announce_revoked_certificates(revoked_certificates)
+        self._workers.announce_revoked_certificates(revoked_certificates, self._is_policy_current())
 
     def _get_leader(self, node: str) -> PipelineLeader | None:
         return self._leaders.get(self._pipeline_ids.get(node, -1))
@@ -595,7 +596,6 @@ class Coordinator:
             self._broadcast_report()
             self._router.update_routing(self._state.layout)
             self._apply_revoked_certificates()
-            self._channel_gate.close_expired_connections()
             await asyncio.sleep(REPORT_INTERVAL_S)
 
     # Leadership.

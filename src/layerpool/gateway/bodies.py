@@ -20,7 +20,7 @@ from aiohttp import hdrs, web
 
 from layerpool.environment import get_time_s
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields
-from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.gateway.keys.authentication import API_KEY, renew_authentication
 from layerpool.models.exact_json import parse_number
 
 MAX_BODY_BYTES = 4 * 2**20
@@ -103,6 +103,7 @@ async def read_json_object(request: web.Request) -> dict[str, Any]:
         raise ApiError(408, "timeout", f"body: incomplete after {BODY_TIMEOUT_S:g} s") from None
     except web.RequestPayloadError as error:
         raise ParameterError("body", f"not a JSON object: {error}", "invalid_json") from None
+    await renew_authentication(request)
     body = b"".join(chunks).removeprefix(codecs.BOM_UTF8)
     if size_bytes <= SMALL_BODY_BYTES:
         return decode_object(body)

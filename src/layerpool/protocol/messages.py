@@ -139,6 +139,7 @@ class CoordinatorList(Message, frozen=True):
     revoked_certificates: RevokedCertificates = RevokedCertificates()
     signed_peer_list: bytes = b""  # a worker keeps the last one that is not empty
     pool_limits: StoredPoolLimits | None = None  # None until the coordinator has read the store
+    has_current_revocations: bool = False  # the store has recently confirmed them
 
 
 class TrustedCache(Record, frozen=True):

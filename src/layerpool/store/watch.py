@@ -14,7 +14,7 @@ from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import NoReturn
 
 from layerpool.environment import get_boot_time_s
-from layerpool.store.interface import Entry, StoreUnavailableError
+from layerpool.store.interface import DamagedValueError, Entry, StoreUnavailableError
 
 MAX_WATCH_DELAY_S = 0.75
 MAX_AUTHORITY_AGE_S = 2.0
@@ -86,12 +86,20 @@ class Watch:
                 await self._changed.wait()
 
     async def follow_changes(self, handle_change: Callable[[], Awaitable[object]]) -> NoReturn:
-        """Await `handle_change` at the start and after each change, until it has succeeded."""
+        """Await `handle_change` at the start and after each change, until it has succeeded.
+
+        A damaged value hides the changes of the others, so each retry then counts as a change.
+        """
         while True:
             with contextlib.suppress(StoreUnavailableError):
-                if (entries := await self.get_entries()) is not self._handled_entries:
+                try:
+                    entries = await self.get_entries()
+                except DamagedValueError:
                     await handle_change()
-                    self._handled_entries = entries
+                else:
+                    if entries is not self._handled_entries:
+                        await handle_change()
+                        self._handled_entries = entries
             await self.wait_for_change(RETRY_INTERVAL_S)
 
     def invalidate_entries(self) -> None:

@@ -98,7 +98,10 @@ class Worker:
         if settings.origin_directory:
             self._origin_model = self._host.open_model(settings.origin_directory)
         self._weight_server = WeightServer(
-            self._endpoint.link, self._get_weights, self._origin_model
+            self._endpoint.link,
+            self._get_weights,
+            self._origin_model,
+            self._has_current_revocations,
         )
         self._backend: Backend | None = None
         self._thread_count = settings.thread_count
@@ -127,6 +130,7 @@ class Worker:
         self._connections: dict[int, Connection] = {}  # by the coordinator's incarnation
         self._registered_incarnations: dict[int, FollowerSchedule] = {}
         self._revoked_certificates: dict[str, RevokedCertificates] = {}  # by coordinator name
+        self._revocation_states: dict[int, bool] = {}  # by connection: whether its list is current
         self._weight_sources: asyncio.Queue[WeightSources] = asyncio.Queue()
 
     @property
@@ -160,7 +164,7 @@ class Worker:
             **{name: partial(self._serve_activations, route) for route, name in CHANNELS.items()},
             "cache": self._serve_cache,
             "echo": serve_echo,
-            "weights": self._serve_weights,
+            "weights": self._weight_server.serve_weights,
         }
         async with self._endpoint.listen(self._settings.listen_address, handlers) as self._port:
             for address in self._addresses:
@@ -185,12 +189,12 @@ class Worker:
         await self._get_runtime().receive_activations(route, connection)
 
     async def _serve_cache(self, connection: Connection) -> None:
+        if not self._has_current_revocations():  # open connections get no new entry meanwhile
+            raise PeerRefusedError(f"{self._settings.name!r} cannot tell which nodes are revoked")
         await self._get_runtime().publisher.serve_follower(connection)
 
-    async def _serve_weights(self, connection: Connection) -> None:
-        if not self._revoked_certificates:  # an origin has weights before it registers
-            raise PeerRefusedError(f"{self._settings.name!r} has not registered with a coordinator")
-        await self._weight_server.serve_weights(connection)
+    def _has_current_revocations(self) -> bool:
+        return any(self._revocation_states.values())
 
     def _update_revoked_certificates(self, coordinator: str, revoked: RevokedCertificates) -> None:
         """Apply the highest version among the coordinators, since one without a quorum may lag.
@@ -338,6 +342,7 @@ class Worker:
         finally:
             del self._connections[connection.peer_incarnation]
             self._registered_incarnations.pop(connection.peer_incarnation, None)
+            self._revocation_states.pop(connection.peer_incarnation, None)
 
     def _check_model(self, connection: Connection, welcome: Welcome) -> None:
         """Raise an error if the coordinator of `welcome` has another model.
@@ -389,6 +394,7 @@ class Worker:
             self._get_runtime().node.handle_leader_message(record_arrival(message))
         elif isinstance(message, CoordinatorList):
             self._update_revoked_certificates(connection.peer.name, message.revoked_certificates)
+            self._revocation_states[connection.peer_incarnation] = message.has_current_revocations
             self._update_pool_limits(connection.peer.name, message.pool_limits)
             self._save_addresses(message.addresses)
             self._save_peer_list(message.signed_peer_list)

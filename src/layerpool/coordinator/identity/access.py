@@ -17,6 +17,7 @@ from layerpool.coordinator.identity.rejoin import RejoinCheck
 from layerpool.coordinator.membership.node_directory import ENROLLED_WORKER_PREFIX, load_workers
 from layerpool.coordinator.rpc_server import RpcServer
 from layerpool.coordinator.state import CoordinatorState, StoreKind
+from layerpool.coordinator.storage.beacon import Beacon
 from layerpool.coordinator.storage.policy import (
     ModelIdentity,
     PolicyCache,
@@ -34,7 +35,12 @@ from layerpool.security.certificates import validate_node_name
 from layerpool.security.credentials import NodeCredentials
 from layerpool.security.enrollment import EnrollWorker, GetAuthorityCertificate, RenewCertificate
 from layerpool.security.interface import PeerIdentity, Role
-from layerpool.security.rpc import CoordinatorUnavailableError, Request, call_coordinator
+from layerpool.security.rpc import (
+    ENROLLMENT_PORT_OFFSET,
+    CoordinatorUnavailableError,
+    Request,
+    call_coordinator,
+)
 from layerpool.security.tokens import format_join_token
 from layerpool.settings import Address
 from layerpool.store.interface import Store, StoreUnavailableError
@@ -114,7 +120,7 @@ def format_current_token(
 ) -> str | None:
     """Return the token for access.json and the dashboard, or None if all are revoked.
 
-    It expires, except a coordinator's from a record without an expiry, which is never printed.
+    It expires, except a coordinator's from a record without an expiry, as in an earlier pool.
     """
     record = policy.find_valid_token(role) if policy else None
     if policy is None or record is None:
@@ -137,6 +143,7 @@ class AccessService:
         store: Store,
         policies: PolicyCache,
         guard: StoreGuard,
+        beacon: Beacon,
         list_etcd_peer_names: Callable[[], Iterable[str]] = tuple,
         rejoin_check: RejoinCheck | None = None,
     ) -> None:
@@ -148,6 +155,7 @@ class AccessService:
         self._store = store
         self._policies = policies
         self._guard = guard
+        self._beacon = beacon
         self._list_etcd_peer_names = list_etcd_peer_names
         self._granted_addresses: dict[str, Address] = {}  # the policy has them only after the join
 
@@ -292,8 +300,11 @@ class AccessService:
             or (is_quorum_needed and await self._is_revoked_elsewhere(request))
         ):
             raise LayerpoolError(f"join token {request.token_id} is revoked")
+        is_rolling = expiry_s is not None
         expiry_s = record.expires_at_s if expiry_s is None else expiry_s
-        if expiry_s is not None and time.time() >= expiry_s:
+        is_expired = expiry_s is not None and time.time() >= expiry_s
+        if is_expired and not (is_rolling and await self._is_rejoining(request, policy)):
+            assert expiry_s is not None
             raise LayerpoolError(
                 f"join token {request.token_id} expired at {format_expiry(expiry_s)}; take the "
                 "current one from a coordinator's access.json, or run `layerpool token create`"
@@ -303,6 +314,24 @@ class AccessService:
                 f"node {identity.name} is revoked; it needs a token from `layerpool token create`"
             )
         return identity, policy
+
+    async def _is_rejoining(
+        self, request: EnrollWorker | EnrollCoordinator, policy: PoolPolicy
+    ) -> bool:
+        """Return whether the requester listens at the address of one of the pool's coordinators.
+
+        That one has lost its disk. It rejoins unattended, with the token of its first start.
+        """
+        addresses = policy.coordinators.values()
+        if not isinstance(request, EnrollCoordinator) or request.address not in addresses:
+            return False
+        if self._beacon.compute_address_proof(request.address) not in request.address_proofs:
+            await self._beacon.send_datagrams([request.address])
+            raise CoordinatorUnavailableError(
+                f"join token {request.token_id} has expired, so it needs a UDP datagram to reach "
+                f"{request.address.host}:{request.address.port + ENROLLMENT_PORT_OFFSET}"
+            )
+        return True
 
     async def _is_revoked_elsewhere(self, request: EnrollWorker | EnrollCoordinator) -> bool:
         """Return whether a worker or a peer knows that the token of `request` is revoked."""

@@ -140,9 +140,16 @@ class WorkerRegistry:
         if signed_list != self._coordinator_list.signed_peer_list:
             self._broadcast_list(replace(self._coordinator_list, signed_peer_list=signed_list))
 
-    def announce_revoked_certificates(self, certificates: RevokedCertificates) -> None:
-        if certificates != self._coordinator_list.revoked_certificates:
-            self._broadcast_list(replace(self._coordinator_list, revoked_certificates=certificates))
+    def announce_revoked_certificates(
+        self, certificates: RevokedCertificates, is_current: bool
+    ) -> None:
+        coordinator_list = replace(
+            self._coordinator_list,
+            revoked_certificates=certificates,
+            has_current_revocations=is_current,
+        )
+        if coordinator_list != self._coordinator_list:
+            self._broadcast_list(coordinator_list)
 
     def announce_pool_limits(self, limits: StoredPoolLimits) -> None:
         if limits != self._coordinator_list.pool_limits:

@@ -156,9 +156,10 @@ def create_token_record(role: Role, label: str, validity_s: int | None = None) -
 
 
 def create_initial_tokens() -> list[TokenRecord]:
-    worker_token = create_token_record("worker", INITIAL_TOKEN_LABEL)
-    worker_token.expires_at_s = get_rolling_expiry_s()
-    return [worker_token, create_token_record("coordinator", INITIAL_TOKEN_LABEL)]
+    records = [create_token_record(role, INITIAL_TOKEN_LABEL) for role in ("worker", "coordinator")]
+    for record in records:
+        record.expires_at_s = get_rolling_expiry_s()
+    return records
 
 
 def get_rolling_expiry_s() -> int:

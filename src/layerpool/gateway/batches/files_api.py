@@ -28,7 +28,7 @@ from layerpool.gateway.bodies import BODY_TIMEOUT_S
 from layerpool.gateway.delayed_response import WRITE_TIMEOUT_S
 from layerpool.gateway.http import ApiError, ParameterError, convert_fields, create_json_response
 from layerpool.gateway.keys.api_keys import ApiKeys
-from layerpool.gateway.keys.authentication import API_KEY
+from layerpool.gateway.keys.authentication import API_KEY, renew_authentication
 from layerpool.gateway.requests.generation import GenerationContext
 from layerpool.ledger.retention import Retention
 from layerpool.models.interface import JsonObject
@@ -126,6 +126,7 @@ class FilesApi:
         try:
             async with self._upload_semaphores[key_id]:
                 record = await self._read_form(request, upload)
+            await renew_authentication(request)
             content_digest = upload.validator.content_hash.digest()
             parameters = content_digest, record.filename, record.retention_s
             call = describe_call(request, parameters, arrival_s)
@@ -237,6 +238,7 @@ class FilesApi:
         await response.prepare(request)
         with contextlib.suppress(LayerpoolError, TimeoutError, ConnectionError):
             async for data in read_content(self._store, content):
+                await renew_authentication(request)
                 async with asyncio.timeout(request.app[WRITE_TIMEOUT_S]):
                     await response.write(data)
             return response

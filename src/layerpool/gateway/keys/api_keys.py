@@ -23,6 +23,7 @@ from layerpool.gateway.keys.loop_share import LoopShares
 from layerpool.ledger.accounts import KeyLimits
 from layerpool.ledger.shared_call import SharedCall
 from layerpool.security.key_digests import compute_key_digest, get_key_id
+from layerpool.store.damage import read_intact_entries
 from layerpool.store.interface import Commit, Store, StoreUnavailableError
 from layerpool.store.validation import EMPTY_MAPPING
 from layerpool.store.watch import MAX_AUTHORITY_AGE_S, Watch
@@ -157,8 +158,9 @@ class ApiKeys:
         """Validate and apply `changes`, which holds any fields of `KeySettings`."""
         while True:
             keys, revisions = await self._read_keys()
-            if (key := keys.pop(key_id, None)) is None:
+            if key_id not in revisions:
                 raise _create_not_found_error(key_id)
+            key = keys.pop(key_id)
             fields = {name: getattr(key, name) for name in KeySettings.__struct_fields__}
             settings = convert_fields(fields | changes, KeySettings)
             is_renamed = _normalize_name(settings.name) != _normalize_name(key.name)
@@ -173,7 +175,7 @@ class ApiKeys:
     async def revoke_key(self, key_id: str, commit: Commit | None = None) -> None:
         while True:
             keys, revisions = await self._read_keys()
-            if key_id not in keys:
+            if key_id not in revisions:
                 raise _create_not_found_error(key_id)
             expected_revisions = {KEY_PREFIX + key_id: revisions[key_id]}
             if keys[key_id].is_admin:
@@ -270,10 +272,21 @@ class ApiKeys:
         return bool(await (commit or self.store.commit)(puts, (), expected_revisions))
 
     async def _read_keys(self) -> tuple[dict[str, ApiKey], dict[str, int]]:
+        """Return the keys, and the revisions of the intact ones. A damaged key is revoked."""
+        entries, damaged_keys = await read_intact_entries(self.store, KEY_PREFIX)
         keys, revisions = {}, {}
-        for entry in (await self.store.get_prefix(KEY_PREFIX)).values():
+        for entry in entries.values():
             key = msgspec.json.decode(entry.value, type=ApiKey)
             keys[key.id], revisions[key.id] = key, entry.revision
+        for key_id in (store_key.removeprefix(KEY_PREFIX) for store_key in damaged_keys):
+            keys[key_id] = ApiKey(
+                name="(damaged)",
+                id=key_id,
+                digest="",
+                is_admin=False,
+                is_revoked=True,
+                created_unix_s=0,
+            )
         return keys, revisions
 
     async def _try_refresh_keys(self) -> None:

@@ -11,6 +11,18 @@ from layerpool.gateway.keys.loop_share import REQUEST_COST
 from layerpool.gateway.listener import Connections
 
 API_KEY = web.RequestKey("api_key", ApiKey)
+_API_KEYS = web.RequestKey("api_keys", ApiKeys)
+
+
+async def renew_authentication(request: web.Request) -> None:
+    """Replace `request[API_KEY]` by its current version, or raise a 401 or a 503.
+
+    Call this after each wait whose length the client controls, as for its body.
+    """
+    key = await request[_API_KEYS].find_key(request[API_KEY].id)
+    if key is None or key.is_revoked:
+        raise create_invalid_key_error()
+    request[API_KEY] = key
 
 
 def create_authentication(
@@ -31,7 +43,7 @@ def create_authentication(
         is_user_path = is_client_path(resource.canonical) or resource.canonical == "/metrics"
         if not is_user_path and not key.is_admin:
             raise ApiError(403, "admin_key_required", f"{resource.canonical} needs an admin key")
-        request[API_KEY] = key
+        request[API_KEY], request[_API_KEYS] = key, api_keys
         await api_keys.loop_shares.wait_for_time(key.id, REQUEST_COST)
         return await handler(request)
 

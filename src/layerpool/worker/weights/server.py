@@ -37,8 +37,14 @@ class WeightServer:
     """A busy answer sends the caller to other peers, so that copies spread as a tree."""
 
     def __init__(
-        self, link: Link, get_weights: Callable[[int], ByteArray | None], origin_model: Model | None
+        self,
+        link: Link,
+        get_weights: Callable[[int], ByteArray | None],
+        origin_model: Model | None,
+        has_current_revocations: Callable[[], bool] = lambda: True,
     ) -> None:
+        """Without `has_current_revocations`, any caller may be revoked, so each one must retry."""
+        self._has_current_revocations = has_current_revocations
         self.sent_bytes = 0
         self.files: WeightFiles | None = None
         self.on_rejection: Callable[[int], None] = lambda layer: None
@@ -79,7 +85,7 @@ class WeightServer:
     async def _send_chunk(
         self, connection: Connection, sender: ChunkSender, request: WeightRequest
     ) -> None:
-        is_admitted = self._admit_upload(connection, request)
+        is_admitted = self._has_current_revocations() and self._admit_upload(connection, request)
         if not (is_admitted and await sender.wait_for_grant(request, request.size_bytes)):
             connection.send(WeightChunk("busy"))
         elif (chunk := await self._read_chunk(request)) is None:
