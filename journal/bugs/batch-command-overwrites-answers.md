@@ -20,8 +20,14 @@ The errors file and the exit code follow the merged output. Only the extension o
 
 **Tests.** `tests/batches/test_result_files.py`; `test_a_rerun_keeps_the_answers_of_a_retry` and `test_another_input_replaces_no_output` in `tests/batches/test_clients.py`.
 
-**Three more of the kind**, from a new tester (a model) of the clients on 0.5.0. Two commands for one batch shared a temporary file, and corrupted the
-output. The parts of `split` had one output name. The fix above covers both. Third, `--retry` took the previous night's answers for those of a rewritten input,
-which that fix did not cover: its script still failed. A hidden file beside the output now has a digest of each answer's prompt, and `--retry` refuses a
-mismatch (`test_a_retry_refuses_the_answers_to_other_prompts`). A field in the results was rejected, since the output would then differ from the pool's file.
-An output of 0.5.0, of `batch attach` or of another client has no such record, and is trusted as before.
+**More of the kind**, from a new tester (a model) of the clients, on 0.5.0 and then on this fix.
+
+| Find | Fix |
+| --- | --- |
+| Two commands for one batch shared a temporary file. The parts of `split` had one output name. | The fix above. |
+| `--retry` took the previous night's answers for those of a rewritten input. | Each answer has a `prompt_digest`, and `run` refuses a mismatch. |
+| The first attempt at that kept the digests in a hidden file, which `attach` and a copy of the output lacked. | The pool writes the digest into the answer. |
+| Caused by the merge: another input's answers hid this batch's errors, with exit code 0. | An earlier answer counts only in a retry, beside one of this batch's own, or by its digest. |
+| Caused by the merge: two commands read one output at once, and one's answers were lost. | A lock file beside the output. |
+
+Answers from 0.5.0 have no digest, and `--retry` trusts them as before.

@@ -3,9 +3,12 @@ import json
 import signal
 import subprocess
 import sys
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 from layerpool.cli import batch_client
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
@@ -130,13 +133,51 @@ async def test_a_rerun_keeps_the_answers_of_a_retry(user, gateway, tmp_path):
 
 
 async def test_a_retry_refuses_the_answers_to_other_prompts(user, tmp_path):
-    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2)))
-    assert (await run_command(user, "run", path))[1] == 0
+    path = tmp_path / "night.jsonl"
+    batch, output_path = await user.create_batch(create_lines(2)), tmp_path / "night.output.jsonl"
+    assert (await run_command(user, "attach", batch.id, "--output", output_path))[1] == 0
     path.write_bytes(encode_lines([create_line(i, max_tokens=4) for i in range(3)]))
     assert "Added 1 of 1" in (await run_command(user, "run", path, "--retry"))[0]
     path.write_bytes(encode_lines([*create_lines(2), create_line(2, prompt="other")]))
     output, exit_code = await run_command(user, "run", path, "--retry")
     assert (exit_code, "another prompt for the custom_id 'r2'" in output) == (1, True)
+
+
+async def test_answers_to_other_prompts_hide_no_error(user, tmp_path):
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(2, top_p=7)))
+    assert (await run_command(user, "run", path))[1] == 1
+    [failed_batch] = (await user.sdk.batches.list()).data
+    batch = await user.create_batch(create_lines(2, prompt="other"))
+    output_option = "--output", tmp_path / "night.output.jsonl"
+    assert (await run_command(user, "attach", batch.id, *output_option))[1] == 0
+    for arguments, expected in [
+        (("run", path), "answers another prompt"),
+        (("attach", failed_batch.id, *output_option), "2 requests have no answer"),
+    ]:
+        output, exit_code = await run_command(user, *arguments)
+        assert (exit_code, expected in output) == (1, True)
+
+
+async def test_a_stalled_upload_moves_to_the_next_url(user, tmp_path, monkeypatch):
+    async def list_batches(request):
+        return web.json_response({"data": [], "has_more": False})
+
+    async def ignore_body(request):
+        await is_finished.wait()
+        return web.Response()
+
+    is_finished, app = asyncio.Event(), web.Application()
+    app.add_routes([web.get("/v1/batches", list_batches), web.post("/v1/files", ignore_body)])
+    (path := tmp_path / "night.jsonl").write_bytes(encode_lines(create_lines(20, user="a" * 2**20)))
+    monkeypatch.setattr(batch_client, "READ_TIMEOUT_S", 8)
+    async with TestServer(app) as server, asyncio.timeout(120):
+        pool = SimpleNamespace(
+            urls=[f"http://127.0.0.1:{server.port}", user.gateway.url], key=user.secret
+        )
+        async with batch_client.open_batch_client(pool) as client:
+            batch, _ = await client.submit_file(path, "1d", False, False, lambda: None)
+        is_finished.set()
+    assert batch["request_counts"]["total"] == 20
 
 
 async def test_another_input_replaces_no_output(user, tmp_path):

@@ -1,10 +1,11 @@
 """Answers are added to an output file, however an editor has saved it."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from layerpool.cli.batch_results import merge_answers
+from layerpool.cli.batch_results import merge_answers, read_result_ids
 from layerpool.errors import LayerpoolError
 
 pytestmark = pytest.mark.unit
@@ -26,7 +27,7 @@ def format_results(custom_ids, text="é\u2028"):
 def merge_into(tmp_path, data, custom_ids):
     (path := tmp_path / "output.jsonl").write_bytes(data)
     (source_path := tmp_path / "source").write_bytes(format_results(custom_ids).encode())
-    return merge_answers(source_path, path, is_retry=True)
+    return merge_answers(source_path, path, {}, is_retry=True)
 
 
 @pytest.mark.parametrize("form", SAVED_FORMS)
@@ -45,3 +46,14 @@ def test_unreadable_output_is_left_alone(tmp_path, line):
     with pytest.raises(LayerpoolError, match=r"line 2 of .*output\.jsonl is no result"):
         merge_into(tmp_path, data, "b")
     assert (tmp_path / "output.jsonl").read_bytes() == data
+
+
+def test_concurrent_merges_keep_all_answers(tmp_path):
+    def merge_part(name):
+        custom_ids = [f"{name}-{index}" for index in range(2000)]
+        (source_path := tmp_path / name).write_text(format_results(custom_ids))
+        merge_answers(source_path, tmp_path / "output.jsonl", {}, is_retry=False)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(merge_part, "abcd"))
+    assert len(read_result_ids(tmp_path / "output.jsonl")) == 8000

@@ -12,6 +12,7 @@ from tests.gateway.test_answers import (
 from tests.models.tokenizer_files import CHATML
 
 CHAT = {"messages": MESSAGES, "max_tokens": 5, "seed": 1}
+MCP_FUNCTION = {"name": "a", "inputSchema": {"type": "object"}}
 RESPONSE = {"input": "hi", "max_output_tokens": 5, "seed": 1}
 SWITCH_TEMPLATE = (
     CHATML + "{{ reasoning_effort }}{% if enable_thinking is false %}<think></think>{% endif %}"
@@ -50,6 +51,8 @@ async def test_neutral_value_changes_no_generation(gateway, session, body, field
     ("body", "parameter"),
     [
         (CHAT | {"verbosity": "low"}, "verbosity"),
+        ({"messages": [{"role": "user", "content": "a", "images": ["b"]}]}, "messages[0].images"),
+        (CHAT | {"tools": [{"type": "function", "function": MCP_FUNCTION}]}, "tools[0].function"),
         (CHAT | {"reasoning_effort": "some"}, "reasoning_effort"),
         (RESPONSE | {"reasoning": {"summary": "detailed"}}, "reasoning.summary"),
         (RESPONSE | {"truncation": "auto", "input": "a" * 2000}, "input"),

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import hashlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
@@ -16,6 +17,7 @@ from layerpool.errors import LayerpoolError
 
 READ_TIMEOUT_S = 60.0
 MIN_UPLOAD_BYTES_PER_S = 500_000
+READ_BYTES = 2**18
 DIGEST_FIELD = "layerpool_input_sha256"  # in a batch's metadata
 
 Batch = dict[str, Any]
@@ -93,14 +95,7 @@ class BatchClient:
                 if is_equal and not is_excluded and await self._has_results(url, batch):
                     return batch
             check_output()
-            with path.open("rb") as file:
-                form = aiohttp.FormData({"purpose": "batch"})
-                form.add_field("file", file, filename=path.name)
-                # A proxy takes the whole file at once, and is silent while the pool stores it.
-                timeout = _create_timeout(path.stat().st_size / MIN_UPLOAD_BYTES_PER_S)
-                uploaded = await self._fetch_json(
-                    "POST", url, "/v1/files", data=form, timeout=timeout
-                )
+            uploaded = await self._upload_file(url, path)
             body = {
                 "input_file_id": uploaded["id"],
                 "endpoint": uploaded["endpoint"],
@@ -144,6 +139,26 @@ class BatchClient:
                             file.write(data)
 
         await self._try_urls(download_from)
+
+    async def _upload_file(self, url: str, path: Path) -> Batch:
+        """Raise `TimeoutError` if the upload stalls: aiohttp's read timeout starts at its end."""
+        loop = asyncio.get_running_loop()
+        # A proxy takes the whole file at once, and is silent while the pool stores it.
+        storage_s = path.stat().st_size / MIN_UPLOAD_BYTES_PER_S
+
+        async def read_chunks(file: IO[bytes], timeout: asyncio.Timeout) -> AsyncIterator[bytes]:
+            while data := file.read(READ_BYTES):
+                timeout.reschedule(loop.time() + READ_TIMEOUT_S)
+                yield data
+            timeout.reschedule(loop.time() + READ_TIMEOUT_S + storage_s)
+
+        async with asyncio.timeout(READ_TIMEOUT_S) as timeout:
+            with path.open("rb") as file:
+                form = aiohttp.FormData({"purpose": "batch"})
+                form.add_field("file", read_chunks(file, timeout), filename=path.name)
+                return await self._fetch_json(
+                    "POST", url, "/v1/files", data=form, timeout=_create_timeout(storage_s)
+                )
 
     async def _has_results(self, url: str, batch: Batch) -> bool:
         """Return False if the batch has ended, and all its result files have been deleted."""

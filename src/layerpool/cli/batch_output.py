@@ -15,10 +15,12 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeRemainingColumn
 
 from layerpool.cli.batch_client import Batch, BatchClient, FileError, NoCoordinatorError
-from layerpool.cli.batch_prompts import PromptRecord
 from layerpool.cli.batch_results import (
+    get_lock_path,
     has_content,
+    list_verified_ids,
     merge_answers,
+    read_prompt_digests,
     read_result_ids,
     read_results,
     rename_to_unused_name,
@@ -62,7 +64,7 @@ class ResultFiles:
             name: path.with_stem(f"{path.stem}.partial") for name, path in self.paths.items()
         }
         self._is_retry = is_retry
-        self._prompts: PromptRecord | None = None  # if the input is known
+        self._prompt_digests: dict[str, str | None] = {}  # of the input, if it is known
         self._error_count = 0  # of the lines that the output does not answer
 
     def read_input(self, input_path: Path) -> None:
@@ -72,10 +74,13 @@ class ResultFiles:
             raise LayerpoolError(f"--output {output_path} would overwrite the input {input_path}")
         if input_path.exists() and not input_path.is_file():
             raise LayerpoolError(f"{input_path} is not a regular file; save the requests in one")
-        self._prompts = PromptRecord(input_path, self.paths["output"])
+        try:  # it may change while its batch runs
+            self._prompt_digests = read_prompt_digests(input_path)
+        except OSError as error:
+            raise FileError("read", input_path, error) from error
         if self._is_retry:
             with _convert_file_errors(self.paths["output"]):
-                self._prompts.check_answers()
+                list_verified_ids(self.paths["output"], self._prompt_digests)
 
     def check_output_is_empty(self) -> None:
         with _convert_file_errors(path := self.paths["output"]):
@@ -107,9 +112,9 @@ class ResultFiles:
             answered_ids: set[str] = set()
             if has_ended or file_ids["output"]:
                 source_path = Path(directory, "output")
-                if has_ended and self._prompts:
-                    self._prompts.add_answers(source_path)
-                answered_ids = merge_answers(source_path, paths["output"], self._is_retry)
+                answered_ids = merge_answers(
+                    source_path, paths["output"], self._prompt_digests, self._is_retry
+                )
             errors = read_results(Path(directory, "error"))
             open_errors = [error for error in errors if error.custom_id not in answered_ids]
             if open_errors or paths["error"].exists():
@@ -122,7 +127,8 @@ class ResultFiles:
         """Keep them if they have an answer that the output lacks, as after a restored backup."""
         with contextlib.suppress(OSError, LayerpoolError):  # Windows refuses to delete an open file
             if read_result_ids(self.partial_paths["output"]).keys() <= answered_ids:
-                for path in self.partial_paths.values():
+                lock_path = get_lock_path(self.partial_paths["output"])
+                for path in *self.partial_paths.values(), lock_path:
                     path.unlink(missing_ok=True)
 
     def report_results(self, batch: Batch) -> None:

@@ -68,6 +68,14 @@ class Function(msgspec.Struct, omit_defaults=True):
     name: ToolName | None = None
     description: str | None = None
     parameters: JsonObject | None = None
+    # The names of `parameters` in other protocols. Without it, every call would have no arguments.
+    input_schema: object = None
+    mcp_input_schema: object = msgspec.field(default=None, name="inputSchema")
+
+    def __post_init__(self) -> None:
+        if (self.input_schema or self.mcp_input_schema) and self.parameters is None:
+            raise ValueError("the schema of a function must be named `parameters`")
+        self.input_schema = self.mcp_input_schema = None
 
 
 class Tool(Function, kw_only=True):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import codecs
+import contextlib
 import hashlib
 import io
 import json
@@ -25,7 +26,8 @@ class Line(NamedTuple):
     line_index: int  # among the lines that are not blank
     number: int  # as an editor shows it; 0 if the stored line is damaged
     text: str
-    custom_id: str = ""  # only a running batch sets it, for an intact line
+    custom_id: str = ""  # only a running batch sets these two, for an intact line
+    prompt_digest: str | None = None
 
 
 class Envelope(msgspec.Struct):
@@ -41,6 +43,15 @@ class _NewEnvelope(Envelope, forbid_unknown_fields=True):
 
 class _StreamField(msgspec.Struct):
     stream: object = None
+
+
+class _PromptFields(msgspec.Struct):
+    """Without the other parameters, which a user may correct on every line before a retry."""
+
+    prompt: object = None
+    messages: object = None
+    instructions: object = None
+    input: object = None
 
 
 class LineError(ParameterError):
@@ -159,6 +170,17 @@ def parse_envelope(line: Line, envelope_type: type[Envelope] = Envelope) -> Enve
             "and the request's parameters belong in body"
         )
         raise LineError(line.number, f"{str(error)[:200]}; {expected}") from None
+
+
+def label_line(line: Line) -> Line:
+    """Add `custom_id`, and `prompt_digest` unless the body is invalid."""
+    envelope, digest = parse_envelope(line), None
+    with contextlib.suppress(msgspec.DecodeError, RecursionError):
+        fields = msgspec.json.decode(envelope.body, type=_PromptFields)
+        digest = hashlib.blake2b(
+            msgspec.json.encode(fields, order="sorted"), digest_size=8
+        ).hexdigest()
+    return line._replace(custom_id=envelope.custom_id, prompt_digest=digest)
 
 
 def _check_line_size(number: int, size_bytes: int, max_bytes: float = MAX_BODY_BYTES) -> None:

@@ -42,6 +42,7 @@ class LineLabel(NamedTuple):
     line_index: int
     number: int
     custom_id: str
+    prompt_digest: str | None
 
 
 async def gather_results(calls: Iterable[Awaitable[T]]) -> list[T]:
@@ -233,6 +234,8 @@ class ResultWriter:
             "response": response,
             "error": error,
         }
+        if encoder is self._output:
+            result["prompt_digest"] = label.prompt_digest
         async for data in encode_pieces([*split_json(result), b"\n"]):
             encoder.append_data(data)
             while encoder.has_full_commit:  # each commit waits, so that other writes pass

@@ -318,4 +318,4 @@ def _group_by_tokens(lines: list[_StartedLine]) -> Iterator[list[_StartedLine]]:
 
 
 def _create_label(line: Line) -> LineLabel:
-    return LineLabel(line.line_index, line.number, line.custom_id)
+    return LineLabel(line.line_index, line.number, line.custom_id, line.prompt_digest)

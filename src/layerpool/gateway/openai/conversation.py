@@ -46,6 +46,7 @@ class Message(msgspec.Struct):
     tool_calls: list[MessageToolCall] | None = None
     tool_call_id: str | None = None
     function_call: None = None
+    images: tuple[()] | None = None  # Ollama's clients send these beside `content`
     reasoning_content: str | None = None
     reasoning: str | None = None  # the name of `reasoning_content` in some clients
     refusal: str | None = None
