@@ -14,8 +14,8 @@ FAILOVER_TIME_S = 6.0
 
 
 @contextlib.contextmanager
-def start_pool_with_three_coordinators(slot_counts):
-    pool = ScriptedPool(slot_counts)
+def start_pool_with_three_coordinators(slot_counts, **settings):
+    pool = ScriptedPool(slot_counts, **settings)
     for name in "coordinator-1", "coordinator-2":
         pool.machines[name] = CoordinatorMachine(pool, name)
         pool.coordinators.append(pool.machines[name])

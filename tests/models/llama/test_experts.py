@@ -9,6 +9,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
 from layerpool.models.llama import import_checkpoint
 from layerpool.models.llama import layer as layer_module
 from layerpool.models.llama.blobs import list_sections
+from tests.known_issues import expect_failure
 from tests.models.llama.checkpoints import (
     QWEN_EXPERT_SETTINGS,
     assert_identical,
@@ -97,3 +98,13 @@ def test_buffer_size_changes_no_bit(tmp_path, monkeypatch, max_buffer_bytes):
 def test_unsupported_setting_is_refused_by_name(tmp_path, overrides, message):
     with pytest.raises(ModelError, match=message):
         import_model(tmp_path, SETTINGS | overrides)
+
+
+@expect_failure("the error names only an unsupported tensor")
+def test_refusal_of_fused_experts_names_the_layout(tmp_path):
+    tensors = generate_tensors(SETTINGS)
+    names = [f"model.layers.0.mlp.experts.{i}.down_proj.weight" for i in range(EXPERT_COUNT)]
+    tensors["model.layers.0.mlp.experts.down_proj"] = np.stack([tensors.pop(x) for x in names])
+    with pytest.raises(ModelError) as error:
+        import_model(tmp_path, tensors=tensors)
+    assert "fused" in str(error.value).replace(str(tmp_path), "")
