@@ -25,7 +25,8 @@ Slots and tokens are now assigned in one function.
 
 ## A lowered limit
 
-Reservations shrink, lowest priority first, but not below a grant: a gateway may already have sent those tokens, and taking a grant back would need
+Interrupted streams lose their reservations first: those of a key without a limit are never released, and one would take all of a new limit.
+The other reservations shrink, lowest priority first, but not below a grant: a gateway may already have sent those tokens, and taking a grant back would need
 an acknowledgement from a gateway that may be frozen. So usage can exceed the new limit by the grants of that moment. Shrinking all requests
 in proportion would cut every answer; this cuts as few as possible. A background response waits for the next day instead of ending with `length`, because
 its `max_tokens` is part of its stored result.

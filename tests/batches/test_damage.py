@@ -26,6 +26,7 @@ def short_expiry_interval(monkeypatch):
         ("creations/", 3),
         ("ledger/space/", 3),
         (CONTENT_PREFIX, 2),
+        ("ledger/active/", 2),
     ],
 )
 async def test_batches_end_after_a_restart_with_a_damaged_value(

@@ -57,6 +57,17 @@ async def test_damaged_value_fails_only_its_request(
     assert not await store.list_revisions(layout.get_content_prefix(response_id))
 
 
+async def test_resume_of_a_damaged_stream_names_the_damage(start_gateway, store, client):
+    gateway = await start_gateway()
+    stream = await client.create_closed_stream(gateway, 5)
+    await gateway.stop()
+    await damage_value(store, layout.INACTIVE_PREFIX + get_request_id(stream))
+    [event] = await read_events(
+        client.resume_stream(await start_gateway(), stream, starting_after=4)
+    )
+    assert event["error"]["code"] == "request_damaged"
+
+
 @pytest.mark.parametrize("prefix", ["ledger/head", "usage/", "daily-usage/"])
 async def test_damaged_shared_value_stops_no_request(start_gateway, store, client, prefix):
     response_id = await stop_with_unfinished_response(start_gateway, client)

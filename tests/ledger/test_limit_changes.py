@@ -114,6 +114,16 @@ def test_lowered_limit_applies_to_running_requests(initial_limit, is_background,
         assert harness.updates["a"][-1].refusal.code == "daily_token_limit_exceeded"
 
 
+@pytest.mark.parametrize(("limit", "expected_count"), [(900, 0), (2000, 1000)])
+def test_interrupted_stream_keeps_its_reservation_only_if_a_new_limit_has_room(
+    limit, expected_count
+):
+    harness = start_request({})
+    harness.send_report("a", "request", "interrupted")
+    change_limits(harness, max_tokens_per_day=limit)
+    assert harness.read_state("request").reserved_count == expected_count
+
+
 @pytest.mark.parametrize("is_background", [False, True])
 def test_revocation_ends_running_and_waiting_requests(is_background):
     harness, request_ids = start_request({}, is_background=is_background), ["request", "queued"]

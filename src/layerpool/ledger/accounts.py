@@ -61,6 +61,10 @@ def count_limited_tokens(usage: Usage) -> int:
     return usage.prompt_token_count + usage.completion_token_count
 
 
+def _get_trim_order(request: Request) -> tuple[bool, tuple[bool, int]]:
+    return request.state.phase is RequestPhase.INTERRUPTED, request.priority
+
+
 def _set_membership(requests: list[Request], request: Request, is_member: bool) -> None:
     index = bisect.bisect_left(requests, request.priority, key=_get_priority)
     is_listed = index < len(requests) and requests[index] is request
@@ -124,14 +128,17 @@ class Accounts:
     def trim_reservations(self, key_id: str) -> list[Request]:
         """Lower the key's reservations to its limit, lowest priority first. Grants stay valid.
 
-        Returns the changed requests, which the caller must save.
+        An interrupted stream, whose client may be gone, goes first and keeps nothing. Returns the
+        changed requests, which the caller must save.
         """
+        if self._compute_balance(key_id) >= 0:
+            return []
         requests = []
-        for request in sorted(self.by_key[key_id].reservations, key=_get_priority, reverse=True):
-            if (balance := self._compute_balance(key_id)) >= 0:
-                break
+        for request in sorted(self.by_key[key_id].reservations, key=_get_trim_order, reverse=True):
             state = request.state
-            counts = state.reserved_count + int(balance), state.token_count, *state.grants.values()
+            counts = [state.token_count, *state.grants.values()]
+            if state.phase is not RequestPhase.INTERRUPTED:
+                counts.append(state.reserved_count + int(self._compute_balance(key_id)))
             if max(counts) < state.reserved_count:
                 request.update_state(reserved_count=max(counts))
                 self.index_request(request)

@@ -14,12 +14,13 @@ from layerpool.store.damage import log_damage
 from layerpool.store.interface import DamagedValueError, Store
 
 
-class _Owner(msgspec.Struct):
+class _Request(msgspec.Struct):
     api_key_id: str
+    max_tokens: int
 
 
-class _RecordOwner(msgspec.Struct):
-    request: _Owner
+class _Record(msgspec.Struct):
+    request: _Request
 
 
 async def read_head(store: Store) -> tuple[layout.Head, int]:
@@ -71,6 +72,6 @@ async def create_failed_state(store: Store, request_id: str) -> RequestState:
     )
     with contextlib.suppress(DamagedValueError):
         if record := await read_record(store, request_id, state):
-            owner = msgspec.msgpack.decode(record, type=_RecordOwner).request
-            return replace(state, key_id=owner.api_key_id)
+            request = msgspec.msgpack.decode(record, type=_Record).request
+            return replace(state, key_id=request.api_key_id, max_tokens=request.max_tokens)
     return state
