@@ -1,7 +1,7 @@
 """Checksums that detect a change in memory, above all of weights after their digest was verified.
 
-A blob consists of rows, each of which a kernel reads as a whole. The checksum of a row is the sum
-of its words modulo 2**64, as in llama/native/checksum.h. See journal/faulty-memory.md.
+A blob consists of rows, each of which a kernel reads as a whole. The checksum of a row is a
+weighted sum of its words, as in llama/native/checksum.h. See journal/faulty-memory.md.
 Each backend has its own `RowChecksumFunction` for cache entries and activations.
 """
 
@@ -17,12 +17,16 @@ from numpy.typing import NDArray
 
 from layerpool.errors import LayerpoolError
 
-Checksums = NDArray[np.uint64] | NDArray[np.uint16]
+Checksums = NDArray[np.uint32] | NDArray[np.uint16]
 RowChecksums = NDArray[np.uint32]
 RowChecksumFunction = Callable[[NDArray[np.uint8]], RowChecksums]
 """Returns a checksum of each of `[row, byte]`, which is contiguous. Any thread may call it."""
 
 ROW_CHECKSUM_BYTES = 4
+
+FIRST_MULTIPLIER = 40_503
+MULTIPLIER_PERIOD_WORD_COUNT = 61 * 32
+"""A prime number of cache lines, so that no two words a power of two apart share a multiplier."""
 
 SHORT_CHECKSUM_MODULUS = 65_521
 """The largest 16-bit prime. No flipped bit changes a sum by a multiple of it."""
@@ -52,12 +56,21 @@ def _number_words(word_count: int) -> NDArray[np.uint64]:
 
 
 def compute_checksums(rows: NDArray[np.uint8], is_short: bool = False) -> Checksums:
-    """Sum each of `[row, byte]`, in the widest words that divide a row."""
+    """Sum the signed 16-bit words of each of `[row, byte]` times their multipliers, modulo 2**32.
+
+    The multipliers of one period are odd and differ in magnitude, so no two flips there cancel.
+    """
     if is_short:
         return compute_short_checksums(rows)
-    words = rows.view(f"<u{math.gcd(rows.shape[1], 8)}")
-    sums: NDArray[np.uint64] = np.add.reduce(words, axis=1, dtype=np.uint64)
-    return sums
+    words = rows.view("<i2")
+    sums: NDArray[np.int32] = np.einsum("ij,j->i", words, _create_multipliers(words.shape[1]))
+    return sums.view(np.uint32)
+
+
+@functools.cache
+def _create_multipliers(word_count: int) -> NDArray[np.int32]:
+    indexes = np.arange(word_count) % MULTIPLIER_PERIOD_WORD_COUNT
+    return ((2 * indexes + 1) * FIRST_MULTIPLIER).astype(np.int16).astype(np.int32)
 
 
 class CheckedRows(NamedTuple):
@@ -87,7 +100,7 @@ class RowRange(NamedTuple):
     offset: int
     row_count: int
     row_bytes: int
-    has_short_checksums: bool = False  # 16 bits instead of 64, to save memory with very many rows
+    has_short_checksums: bool = False  # 16 bits instead of 32, to save memory with very many rows
 
     def get_rows(self, blob: NDArray[np.uint8]) -> NDArray[np.uint8]:
         end = self.offset + self.row_count * self.row_bytes
@@ -103,7 +116,7 @@ class BlobChecksums:
 
     def __init__(self, row_ranges: Sequence[RowRange]) -> None:
         self._tables = {
-            key: np.empty(key.row_count, "u2" if key.has_short_checksums else "u8")
+            key: np.empty(key.row_count, "u2" if key.has_short_checksums else "u4")
             for key in row_ranges
         }
         self._recorded_bytes = 0

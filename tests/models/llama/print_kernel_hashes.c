@@ -6,7 +6,7 @@
 
 typedef struct {
     const void *panels;
-    const uint64_t *checksums;
+    const uint32_t *checksums;
     int64_t column_count, depth, stored_panel_count, format;
 } Matrix;
 
@@ -58,10 +58,10 @@ int main(int argument_count, char **arguments) {
             uint8_t *steps = (uint8_t *)weights + group / 7 * panel_sizes[7] + group % 7 * 2368 + 64;
             for (int index = 0; index < 128; index++) steps[index] &= 7, steps[128 + index] |= 0x80;
         }
-        uint64_t checksums[3] = {0}, word;
-        for (int offset = 0; offset < 3 * panel_sizes[format]; offset += sizeof(word)) {
-            memcpy(&word, (const uint8_t *)weights + offset, sizeof(word));
-            checksums[offset / panel_sizes[format]] += word;
+        uint32_t checksums[3] = {0};
+        for (int index = 0, count = panel_sizes[format] / 2; index < 3 * count; index++) {
+            int16_t multiplier = (int16_t)((index % count % 1952 * 2 + 1) * 40503);
+            checksums[index / count] += (int16_t)weights[index] * multiplier;
         }
         Matrix matrix = {weights, checksums, COLUMN_COUNT, DEPTH, 3, format};
         int status = 0;

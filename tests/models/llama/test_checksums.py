@@ -5,7 +5,11 @@ import itertools
 import numpy as np
 import pytest
 
-from layerpool.models.checksums import CheckedRows, CorruptWeightsError
+from layerpool.models.checksums import (
+    MULTIPLIER_PERIOD_WORD_COUNT,
+    CheckedRows,
+    CorruptWeightsError,
+)
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
 from layerpool.models.interface import BLOCK_TOKEN_COUNT, BatchLayout
@@ -44,6 +48,26 @@ def test_multiplication_detects_a_flipped_bit_for_each_row_count(instruction_set
             with pytest.raises(CorruptWeightsError):
                 kernels.multiply_matrix(inputs, matrix)
             data[offset] ^= mask
+
+
+@pytest.mark.parametrize(
+    "distance_bytes",
+    [
+        *(2**exponent for exponent in range(1, 14)),
+        pytest.param(
+            2 * MULTIPLIER_PERIOD_WORD_COUNT,
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="equal multipliers"),
+        ),
+    ],
+)
+def test_opposite_flips_in_one_panel_do_not_cancel(distance_bytes):
+    data = np.zeros((1, PANEL_COLUMN_COUNT * get_row_bytes("BF16", DEPTH)), np.uint8)
+    data[0, 9] = 0x40
+    panels = CheckedRows.trust_rows(data)
+    matrix = PackedMatrix(panels, PANEL_COLUMN_COUNT, DEPTH, MatrixFormat.BF16)
+    data[0, [9, 9 + distance_bytes]] ^= 0x40
+    with pytest.raises(CorruptWeightsError):
+        Kernels(1).multiply_matrix(np.ones((1, DEPTH), np.float32), matrix)
 
 
 @pytest.fixture(

@@ -46,7 +46,7 @@ class _NativeDecoder(ctypes.Structure):
         ("experts", _NativeExperts),
         *((name, ctypes.c_void_p) for name in (*_POINTER_NAMES, "frequencies", "query_scale")),
         ("vectors", ctypes.c_void_p),
-        ("vector_checksum", ctypes.c_uint64),
+        ("vector_checksum", ctypes.c_uint32),
         ("vector_bytes", ctypes.c_int64),
         *((name, ctypes.c_int64) for name in ("query_head_count", "key_head_count", "head_size")),
         ("epsilon", ctypes.c_float),

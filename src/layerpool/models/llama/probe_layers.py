@@ -60,7 +60,7 @@ class _WeightBuffer:
             self._offset = self._start_offset
         rows = RowRange(self._offset, row_count, row_bytes).get_rows(self._data)
         self._offset += rows.nbytes + -rows.nbytes % 64
-        return CheckedRows(rows, np.zeros(row_count, np.uint64))
+        return CheckedRows(rows, np.zeros(row_count, np.uint32))
 
 
 def create_probe_layer(config: LlamaConfig, kernels: Kernels) -> LlamaLayer:

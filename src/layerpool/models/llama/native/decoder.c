@@ -14,7 +14,7 @@ typedef struct {
     const float *attention_norm, *mlp_norm, *projection_bias, *query_norm, *key_norm, *frequencies,
         *query_scale;
     const void *vectors; /* one array, into which the seven above point */
-    uint64_t vector_checksum;
+    uint32_t vector_checksum;
     int64_t vector_bytes, query_head_count, key_head_count, head_size;
     float epsilon;
     int32_t cache_type;
@@ -39,8 +39,8 @@ static Status project_rows(Context *context, const float *input, const Matrix *p
 }
 
 static Status check_vectors(const Context *context, const Decoder *decoder) {
-    uint64_t checksum =
-        context->instruction_set->compute_checksum(decoder->vectors, decoder->vector_bytes);
+    uint32_t checksum = context->instruction_set->compute_checksum(decoder->vectors, decoder->vectors,
+                                                                   decoder->vector_bytes);
     return checksum == decoder->vector_checksum ? STATUS_OK : STATUS_CORRUPT_WEIGHTS;
 }
 

@@ -7,7 +7,6 @@
  */
 
 #define VECTOR_WORD_COUNT (2 * LANE_COUNT)
-#define FIRST_MULTIPLIER 40503u /* word i has this times 2 * i + 1, modulo 2^16 */
 
 typedef uint16_t WordLanes __attribute__((vector_size(4 * LANE_COUNT), aligned(2), may_alias));
 typedef uint32_t SumLanes __attribute__((vector_size(4 * LANE_COUNT)));

@@ -128,12 +128,13 @@ INLINE int count_group_blocks(int64_t depth, int64_t start) {
 }
 
 /* Returns the checksum of weights. */
-static uint64_t unpack_groups(const uint8_t *restrict group, int64_t depth,
+static uint32_t unpack_groups(const uint8_t *panel, const uint8_t *restrict group, int64_t depth,
                               UnpackedGroup *restrict output) {
-    WordVector word_sums = {0};
+    SumLanes word_sums = {0};
     for (int64_t start = 0; start < depth; start += GROUP_SIZE) {
+        uintptr_t multiplier_distance = locate_multipliers(group, panel);
         for (int first_column = 0; first_column < HALF_PANEL; first_column += LANE_COUNT, output++) {
-            word_sums += sum_lines(group + 4 * first_column, Q4_8_HEADER_BYTES);
+            word_sums += sum_lines(group + 4 * first_column, multiplier_distance, Q4_8_HEADER_BYTES);
             UNROLL for (int half = 0; half < 2; half++) {
                 int column = first_column + half * HALF_PANEL;
                 output->units[half] = load_units(group, column);
@@ -147,7 +148,7 @@ static uint64_t unpack_groups(const uint8_t *restrict group, int64_t depth,
             for (int block = 0; block < count_group_blocks(depth, start); block++) {
                 word_sums +=
                     sum_lines(group + Q4_8_HEADER_BYTES + block * LEVEL_BLOCK_BYTES + 4 * first_column,
-                              LEVEL_BLOCK_BYTES);
+                              multiplier_distance, LEVEL_BLOCK_BYTES);
                 UNROLL for (int word = 0; word < BLOCK_WORD_COUNT; word++)
                     UNROLL for (int half = 0; half < 2; half++)
                         output->words[block][word][half] =
@@ -157,7 +158,7 @@ static uint64_t unpack_groups(const uint8_t *restrict group, int64_t depth,
         }
         group += get_panel_bytes(FORMAT_Q4_8, GROUP_SIZE);
     }
-    return fold_words(word_sums);
+    return fold_sums(word_sums);
 }
 
 /* The source of one pass over a group: unpacked, or else the panel's own bytes. */
@@ -237,9 +238,10 @@ INLINE void accumulate_grouped_tile(const Tile *tile, const int row_count, const
     const int64_t prefetch_count =
         is_unpacked ? tile->prefetch_count
                     : count_prefetches(FORMAT_Q4_8, QUANTIZATION_BLOCK_SIZE) / PASS_COUNT;
-    WordVector word_sums = {0};
+    SumLanes word_sums = {0};
     for (int64_t start = 0; start < tile->depth; start += GROUP_SIZE, inputs += row_count) {
         int block_count = count_group_blocks(tile->depth, start);
+        uintptr_t multiplier_distance = locate_multipliers(pass.group, tile->panel);
         for (pass.first_column = 0; pass.first_column < HALF_PANEL; pass.first_column += LANE_COUNT) {
             IntegerVector totals[GROUPED_TILE_ROW_COUNT][2];
             start_totals(inputs, pass, row_count, is_unpacked, totals);
@@ -254,7 +256,7 @@ INLINE void accumulate_grouped_tile(const Tile *tile, const int row_count, const
                 add_block_products(inputs, pass, block, row_count, is_unpacked, totals);
                 if (!is_unpacked)
                     word_sums += sum_lines(lines + Q4_8_HEADER_BYTES + block * LEVEL_BLOCK_BYTES,
-                                           LEVEL_BLOCK_BYTES);
+                                           multiplier_distance, LEVEL_BLOCK_BYTES);
             }
             float *pass_sums = hide_address(tile->sums + pass.first_column);
             UNROLL for (int half = 0; half < 2; half++) {
@@ -267,11 +269,11 @@ INLINE void accumulate_grouped_tile(const Tile *tile, const int row_count, const
                 }
             }
             if (is_unpacked) pass.unpacked++;
-            else word_sums += sum_lines(lines, Q4_8_HEADER_BYTES);
+            else word_sums += sum_lines(lines, multiplier_distance, Q4_8_HEADER_BYTES);
         }
         if (!is_unpacked) pass.group += get_panel_bytes(FORMAT_Q4_8, GROUP_SIZE);
     }
-    if (!is_unpacked) *tile->checksum = fold_words(word_sums);
+    if (!is_unpacked) *tile->checksum = fold_sums(word_sums);
 }
 
 static __attribute__((noinline)) void dispatch_packed_tile(Tile tile, int64_t row_count) {

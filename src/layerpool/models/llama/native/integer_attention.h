@@ -82,9 +82,38 @@ INLINE uint64_t get_output_index(uint64_t dimension) {
            dimension / 2 % LANE_COUNT;
 }
 
-/* Keys from end_position on get zero scales. Their integers are arbitrary, as are the padding's. */
+INLINE void sum_head_entries(const AttentionJob *job, const uint16_t *keys, int64_t head,
+                             int64_t start, int64_t end, EntrySums *sums, const int64_t head_size) {
+    const uint16_t scale_word_count = sizeof(HeadScales) / sizeof(uint16_t);
+    int64_t key_word = head * head_size, value_offset = job->key_head_count * head_size;
+    int64_t scale_word = 2 * value_offset + head * scale_word_count;
+    int64_t vector_word = scale_word / VECTOR_WORD_COUNT * VECTOR_WORD_COUNT; /* has those scales */
+    WordLanes is_scale = (WordLanes)(get_word_indexes(vector_word - scale_word) < scale_word_count);
+    WordLanes scale_multipliers = get_multipliers(vector_word) & is_scale;
+    WordLanes key_multipliers = get_multipliers(key_word);
+    WordLanes value_multipliers = get_multipliers(key_word + value_offset);
+    EntrySums run = {0};
+    for (int64_t entry_size = get_entry_size(job); start < end; start++, keys += entry_size) {
+        WordLanes scales = *(const WordLanes *)(keys + vector_word - key_word);
+        SumLanes entry_sums = add_word_products((SumLanes){0}, scales, scale_multipliers);
+        entry_sums = add_words(entry_sums, keys, key_multipliers, head_size);
+        append_entry_sums(&run, add_words(entry_sums, keys + value_offset, value_multipliers, head_size));
+    }
+    merge_entry_sums(sums, run, end);
+}
+
+/* Adds one head's keys, values and scales at the positions [start, end) of one key group. */
+static void sum_key_group(const AttentionJob *job, const uint16_t *keys, int64_t head, int64_t start,
+                          int64_t end, EntrySums *sums) {
+    if (job->head_size == 64) sum_head_entries(job, keys, head, start, end, sums, 64);
+    else if (job->head_size == 128) sum_head_entries(job, keys, head, start, end, sums, 128);
+    else sum_head_entries(job, keys, head, start, end, sums, job->head_size);
+}
+
+/* Keys from end_position on get zero scales. Their integers are arbitrary, as are the padding's.
+ * Unless sums is NULL, it receives the entries, whose keys then stay in the processor's cache. */
 static void load_span(const AttentionJob *job, int64_t row, int64_t head, int64_t end_position,
-                      Span *restrict span, Prefetcher *prefetcher) {
+                      Span *restrict span, Prefetcher *prefetcher, EntrySums *sums) {
     int64_t count = get_minimum(SPAN_KEY_COUNT, end_position - span->start);
     int64_t head_size = span->head_size, entry_size = span->entry_size;
     span->padded_count = round_up(count, KEY_GROUP_SIZE);
@@ -108,40 +137,14 @@ static void load_span(const AttentionJob *job, int64_t row, int64_t head, int64_
             }
             values += 2 * entry_size;
         }
+        if (sums)
+            sum_key_group(job, span->keys[first / KEY_GROUP_SIZE], head, span->start + first,
+                          span->start + get_minimum(first + KEY_GROUP_SIZE, count), sums);
     }
     for (int64_t key = 0; key < span->padded_count; key += LANE_COUNT)
         store_vector(span->value_inverses + key,
                      compute_exp2(subtract_vectors(broadcast_value(0),
                                                    load_vector(span->value_exponents + key))));
-}
-
-INLINE void sum_span_entries(const AttentionJob *job, const Span *span, int64_t head, int64_t end,
-                             EntrySums *sums, const int64_t head_size) {
-    int64_t key_word = head * head_size, value_offset = job->key_head_count * head_size;
-    int64_t scale_word = 2 * value_offset + head * (sizeof(HeadScales) / sizeof(uint16_t));
-    int64_t vector_word = scale_word / VECTOR_WORD_COUNT * VECTOR_WORD_COUNT; /* has those scales */
-    WordLanes is_scale = (WordLanes)(get_word_indexes(vector_word - scale_word) <
-                                     (uint16_t)(sizeof(HeadScales) / sizeof(uint16_t)));
-    WordLanes scale_multipliers = get_multipliers(vector_word) & is_scale;
-    WordLanes key_multipliers = get_multipliers(key_word);
-    WordLanes value_multipliers = get_multipliers(key_word + value_offset);
-    EntrySums run = {0};
-    for (uint64_t key = 0; key < (uint64_t)(end - span->start); key++) {
-        const uint16_t *keys = span->keys[key / KEY_GROUP_SIZE] + key % KEY_GROUP_SIZE * span->entry_size;
-        WordLanes scales = *(const WordLanes *)(keys + vector_word - key_word);
-        SumLanes entry_sums = add_word_products((SumLanes){0}, scales, scale_multipliers);
-        entry_sums = add_words(entry_sums, keys, key_multipliers, head_size);
-        append_entry_sums(&run, add_words(entry_sums, keys + value_offset, value_multipliers, head_size));
-    }
-    merge_entry_sums(sums, run, end);
-}
-
-/* Adds the head's keys, values and scales before position end, from the processor's cache. */
-static void sum_span(const AttentionJob *job, const Span *span, int64_t head, int64_t end,
-                     EntrySums *sums) {
-    if (job->head_size == 64) sum_span_entries(job, span, head, end, sums, 64);
-    else if (job->head_size == 128) sum_span_entries(job, span, head, end, sums, 128);
-    else sum_span_entries(job, span, head, end, sums, job->head_size);
 }
 
 #define FOR_EACH_PAIR_SUM(row_count, vector_count)   \
@@ -415,7 +418,7 @@ static void run_integer_task(const AttentionJob *job, const AttentionTask *task,
                                   step.head_count * (group_count + states.state_count * state_call_count)};
         span.start = step.start;
         for (int64_t head = step.first_head; head < step.first_head + step.head_count; head++) {
-            load_span(job, row, head, end_position, &span, &prefetcher);
+            load_span(job, row, head, end_position, &span, &prefetcher, task->sums_entries ? sums : NULL);
             for (int64_t index = 0; index < states.state_count; index++) {
                 float *state = get_state(&states, head - task->first_head, index);
                 if (is_tiled)
@@ -423,7 +426,6 @@ static void run_integer_task(const AttentionJob *job, const AttentionTask *task,
                                         query_count - index * width, &prefetcher);
                 else attend_query(&span, state, positions[index], &prefetcher);
             }
-            if (task->sums_entries) sum_span(job, &span, head, step.end, sums);
         }
     }
     transfer_queries(job, task, &states, true);

@@ -20,6 +20,9 @@
 #define BLOCK_HEADER_BYTES (2 * PANEL_COLUMN_COUNT)
 #define GROUP_HEADER_BYTES (4 * PANEL_COLUMN_COUNT)
 #define ROUNDING_OFFSET 0x1.8p23f /* adding it rounds to an integer, ties to even */
+#define FIRST_MULTIPLIER 40503u   /* of checksums: word i has this times 2 * i + 1, modulo 2^16 */
+#define MULTIPLIER_PERIOD_BYTES 3904 /* of weights, as in models/checksums.py */
+#define MAX_SUMMED_BYTES 2368        /* of weights, for one look-up of multipliers: a group of FORMAT_Q4_8 */
 
 #if defined(__x86_64__) && __has_include(<avxvnniintrin.h>)
 #define CAN_COMPILE_AVX_VNNI
@@ -57,7 +60,7 @@ typedef struct {
     const float *input;      /* [row, depth]; NULL if another job packs it */
     const int32_t *input_rows; /* [row]: indexes into input, or NULL */
     const uint8_t *panels;   /* [stored panel, bytes of a panel] */
-    const uint64_t *checksums; /* [stored panel] */
+    const uint32_t *checksums; /* [stored panel] */
     _Atomic bool *is_corrupt;  /* set if a panel fails its checksum */
     const float *addend;     /* [row, row_stride], or NULL; may equal output */
     float *output;           /* [row, row_stride] */
@@ -112,13 +115,16 @@ typedef struct {
     int64_t tile_row_count, quantized_tile_row_count, grouped_tile_row_count;
     TaskFunction pack_input, multiply_panels, normalize_rows, gate_rows, store_token, attend_tokens,
         check_block, fit_steps;
-    uint64_t (*compute_checksum)(const void *address, int64_t size_bytes);
+    uint32_t (*compute_checksum)(const void *panel, const void *address, int64_t size_bytes);
     uint32_t (*compute_row_checksum)(const uint16_t *words, int64_t count);
     void (*apply_softmax)(float *scores, int64_t count, float scale);
 } InstructionSet;
 
 extern const InstructionSet portable_instruction_set, neon_instruction_set, avx2_instruction_set,
     avx2_vnni_instruction_set, avx512_instruction_set, avx512_bf16_instruction_set;
+
+/* One period and the start of the next. A table beyond the first-level cache cost up to 34%. */
+extern uint16_t weight_multipliers[(MULTIPLIER_PERIOD_BYTES + MAX_SUMMED_BYTES) / 2];
 
 /* Returns NULL if this machine does not support it. */
 const InstructionSet *find_instruction_set(const char *name);

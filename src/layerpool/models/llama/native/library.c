@@ -6,6 +6,13 @@
 #define WORKSPACE_ALIGNMENT_BYTES 4096
 #define TASK_ELEMENT_COUNT 16384 /* of normalization and SiLU */
 
+_Alignas(CACHE_LINE_BYTES) uint16_t weight_multipliers[(MULTIPLIER_PERIOD_BYTES + MAX_SUMMED_BYTES) / 2];
+
+__attribute__((constructor)) static void fill_weight_multipliers(void) {
+    for (uint32_t index = 0; index < sizeof(weight_multipliers) / 2; index++)
+        weight_multipliers[index] = (index % (MULTIPLIER_PERIOD_BYTES / 2) * 2 + 1) * FIRST_MULTIPLIER;
+}
+
 void *reserve_workspace(Context *context, size_t size_bytes) {
     Workspace *workspace = &context->workspace;
     if (size_bytes > workspace->size_bytes) {

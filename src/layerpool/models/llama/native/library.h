@@ -46,7 +46,7 @@ typedef struct {
 /* As NativeMatrix in matrices.py. */
 typedef struct {
     const uint8_t *panels;
-    const uint64_t *checksums; /* [stored panel] */
+    const uint32_t *checksums; /* [stored panel] */
     int64_t column_count, depth, stored_panel_count, format;
 } Matrix;
 

@@ -17,7 +17,8 @@ typedef struct {
     float *sums; /* [row, PANEL_COLUMN_COUNT] */
     int64_t depth;
     uintptr_t prefetch_address, prefetch_step;
-    uint64_t *checksum; /* receives the checksum of weights, unless it is NULL */
+    uint32_t *checksum; /* receives the checksum of weights, unless it is NULL */
+    const uint8_t *panel; /* the start of the panel that has those weights */
     int64_t prefetch_count; /* in each pass over a block of unpacked weights */
 } Tile;
 
@@ -137,7 +138,7 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
     uintptr_t prefetch_address = tile->prefetch_address;
     const bool is_summing = can_sum_in_tile(row_count, format) && tile->checksum;
     const int run_size = get_run_size(format);
-    WordVector word_sums = {0};
+    SumLanes word_sums = {0};
     for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
         Vector low_sums[TILE_ROW_COUNT], high_sums[TILE_ROW_COUNT];
         float *sums = tile->sums + column;
@@ -158,6 +159,7 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
         }                                                                   \
     } while (0)
         for (int64_t start = 0; start < tile->depth; start += INPUT_RUN_SIZE) {
+            uintptr_t multiplier_distance = locate_multipliers(weights, tile->panel);
             PRAGMA(GCC unroll 1) for (int index = 0; index < INPUT_RUN_SIZE; index += 2) {
                 const uint16_t *second = weights + get_panel_bytes(format, 1) / 2;
                 UNROLL for (int line = 0; line < count_prefetches(format, 2); line++) {
@@ -167,7 +169,7 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
                 if (is_summing)
                     word_sums +=
                         sum_lines((const uint8_t *)(weights + (format == FORMAT_FLOAT16) * column),
-                                  get_panel_bytes(format, 2));
+                                  multiplier_distance, get_panel_bytes(format, 2));
                 if (format == FORMAT_FLOAT32) {
                     ACCUMULATE(multiply_add, 0, load_vector(weights),
                                load_vector(weights + 2 * HALF_PANEL));
@@ -201,7 +203,7 @@ INLINE void accumulate_tile(const Tile *tile, const int row_count, const MatrixF
             store_vector(sums + row * PANEL_COLUMN_COUNT + HALF_PANEL, high_sums[row]);
         }
     }
-    if (is_summing) *tile->checksum = fold_words(word_sums);
+    if (is_summing) *tile->checksum = fold_sums(word_sums);
 }
 
 static __attribute__((noinline)) void dispatch_tile(Tile tile, int64_t row_count,

@@ -80,16 +80,17 @@ INLINE uintptr_t plan_prefetches(const MultiplyJob *job, const PanelBlock *block
 
 /* Adds the block's products to its sums, and writes the outputs after the last block of a panel.
  * Returns the block's checksum. */
-INLINE uint64_t multiply_panel_block(const MultiplyJob *job, const PanelBlock *block) {
+INLINE uint32_t multiply_panel_block(const MultiplyJob *job, const PanelBlock *block) {
     int64_t depth = get_minimum(DEPTH_BLOCK_SIZE, job->depth - block->start);
     bool is_last = block->start + depth == job->depth;
     bool is_unpacked = needs_unpacking(job);
     const uint8_t *weights = get_weights(job, block->panel, block->start);
     Tile tile = {.weights = weights, .sums = block->sums, .depth = depth};
     uintptr_t prefetch_distance = plan_prefetches(job, block, &tile);
-    uint64_t checksum = 0;
+    tile.panel = weights - get_panel_bytes(job->format, block->start);
+    uint32_t checksum = 0;
     if (is_unpacked) {
-        checksum = unpack_groups(weights, depth, block->unpacked);
+        checksum = unpack_groups(tile.panel, weights, depth, block->unpacked);
         tile.weights = (const uint8_t *)block->unpacked;
     }
     for (int64_t index = block->first_tile; index < block->end_tile; index++) {
@@ -109,7 +110,8 @@ INLINE uint64_t multiply_panel_block(const MultiplyJob *job, const PanelBlock *b
         tile.sums += row_count * PANEL_COLUMN_COUNT;
         tile.prefetch_address += prefetch_distance;
     }
-    return tile.checksum ? checksum : compute_checksum(weights, get_panel_bytes(job->format, depth));
+    if (tile.checksum) return checksum;
+    return compute_checksum(tile.panel, weights, get_panel_bytes(job->format, depth));
 }
 
 /* Computes panel_count panels for one block of rows. */
@@ -120,7 +122,7 @@ static void multiply_row_block(const MultiplyJob *job, int64_t row_block, int64_
                         .unpacked = (UnpackedGroup *)(scratch + TASK_SUM_COUNT)};
     int64_t row_count = get_tile_start(job, block.end_tile) - get_tile_start(job, block.first_tile);
     int64_t end_panel = first_panel + panel_count;
-    uint64_t checksums[MAX_TASK_PANEL_COUNT] = {0};
+    uint32_t checksums[MAX_TASK_PANEL_COUNT] = {0};
     for (block.start = 0; block.start < job->depth; block.start += DEPTH_BLOCK_SIZE)
         for (block.panel = first_panel; block.panel < end_panel; block.panel++) {
             int64_t next_start = block.start + DEPTH_BLOCK_SIZE;

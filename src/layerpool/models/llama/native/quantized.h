@@ -45,7 +45,8 @@ INLINE void quantize_input_block(const float *input, MatrixFormat format, InputB
  * the products stay in registers. */
 INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int word,
                           const int row_count, const MatrixFormat format,
-                          IntegerVector products[][2], WordVector *word_sums) {
+                          IntegerVector products[][2], SumLanes *word_sums,
+                          uintptr_t multiplier_distance) {
 #define ADD_PRODUCTS(operation, input_word, low_weights, high_weights)               \
     do {                                                                             \
         IntegerVector low = low_weights, high = high_weights;                        \
@@ -57,7 +58,8 @@ INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int 
     } while (0)
     IntegerVector first = load_integers(weights + word * WORD_ROW_BYTES);
     IntegerVector second = load_integers(weights + word * WORD_ROW_BYTES + 4 * HALF_PANEL);
-    if (word_sums) *word_sums += sum_lines(weights + word * WORD_ROW_BYTES, WORD_ROW_BYTES);
+    if (word_sums)
+        *word_sums += sum_lines(weights + word * WORD_ROW_BYTES, multiplier_distance, WORD_ROW_BYTES);
     if (format == FORMAT_Q8_0) {
         ADD_PRODUCTS(add_byte_products, word, first, second);
     } else {
@@ -69,27 +71,31 @@ INLINE void multiply_word(const InputBlock *inputs, const uint8_t *weights, int 
 
 INLINE void multiply_block(const InputBlock *inputs, const uint8_t *weights, const int row_count,
                            const MatrixFormat format, IntegerVector products[][2],
-                           WordVector *word_sums) {
+                           SumLanes *word_sums, uintptr_t multiplier_distance) {
     UNROLL for (int row = 0; row < row_count; row++)
         products[row][0] = products[row][1] = broadcast_integer(0);
     const int word_count = format == FORMAT_Q8_0 ? BLOCK_WORD_COUNT : BLOCK_WORD_COUNT / 2;
     if (row_count <= 2 || LANE_COUNT == 8) { /* the others gain nothing, and compile slowly */
         UNROLL for (int word = 0; word < word_count; word++)
-            multiply_word(inputs, weights, word, row_count, format, products, word_sums);
+            multiply_word(inputs, weights, word, row_count, format, products, word_sums,
+                          multiplier_distance);
     } else {
         PRAGMA(GCC unroll 1) for (int word = 0; word < word_count; word++)
-            multiply_word(inputs, weights, word, row_count, format, products, word_sums);
+            multiply_word(inputs, weights, word, row_count, format, products, word_sums,
+                          multiplier_distance);
     }
 }
 
 /* Adds one block's products to the sums of LANE_COUNT columns in each half of the panel. */
 INLINE void accumulate_block(const InputBlock *inputs, const uint8_t *block,
                              const uint16_t *group_scales, int first_column, float *sums,
-                             const int row_count, const MatrixFormat format, WordVector *word_sums) {
+                             const int row_count, const MatrixFormat format, SumLanes *word_sums,
+                             uintptr_t multiplier_distance) {
     IntegerVector products[QUANTIZED_TILE_ROW_COUNT][2];
     multiply_block(inputs, block + BLOCK_HEADER_BYTES + 4 * first_column, row_count, format,
-                   products, word_sums);
-    if (word_sums) *word_sums += sum_lines(block + 4 * first_column, BLOCK_HEADER_BYTES);
+                   products, word_sums, multiplier_distance);
+    if (word_sums)
+        *word_sums += sum_lines(block + 4 * first_column, multiplier_distance, BLOCK_HEADER_BYTES);
     sums = hide_address(sums);
     UNROLL for (int half = 0; half < 2; half++) {
         int column = first_column + half * HALF_PANEL;
@@ -125,13 +131,14 @@ INLINE void accumulate_quantized_tile(const Tile *tile, const int row_count,
     const uint16_t *group_scales = NULL;
     uintptr_t prefetch_address = tile->prefetch_address, prefetch_step = tile->prefetch_step;
     float *sums = tile->sums;
-    WordVector word_sums = {0};
+    SumLanes word_sums = {0};
     for (int64_t start = 0; start < tile->depth; start += QUANTIZATION_BLOCK_SIZE) {
         if (format == FORMAT_Q4_K && start % SCALE_GROUP_SIZE == 0) {
             group_scales = (const uint16_t *)block;
             if (is_summing)
                 for (int column = 0; column < HALF_PANEL; column += LANE_COUNT)
-                    word_sums += sum_lines(block + 4 * column, GROUP_HEADER_BYTES);
+                    word_sums += sum_lines(block + 4 * column, locate_multipliers(block, tile->panel),
+                                           GROUP_HEADER_BYTES);
             block += GROUP_HEADER_BYTES;
         }
         for (int column = 0; column < HALF_PANEL; column += LANE_COUNT) {
@@ -140,10 +147,10 @@ INLINE void accumulate_quantized_tile(const Tile *tile, const int row_count,
                 prefetch_address += prefetch_step;
             }
             accumulate_block(inputs, block, group_scales, column, sums, row_count, format,
-                             is_summing ? &word_sums : NULL);
+                             is_summing ? &word_sums : NULL, locate_multipliers(block, tile->panel));
         }
         block += get_block_bytes(format);
         inputs += row_count;
     }
-    if (is_summing) *tile->checksum = fold_words(word_sums);
+    if (is_summing) *tile->checksum = fold_sums(word_sums);
 }
