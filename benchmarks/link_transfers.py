@@ -109,6 +109,9 @@ class BusyLayer:
     def create_probe_layer(self) -> BusyLayer:
         return self
 
+    def set_spare_memory(self, size_bytes: int) -> None:
+        pass
+
     def get_statistics(self) -> dict[str, float]:
         return {"layer_cpu_s": self.cpu_s}
 

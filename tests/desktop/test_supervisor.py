@@ -3,6 +3,7 @@ import os
 import signal
 import sys
 import time
+from unittest import mock
 
 import pytest
 
@@ -12,6 +13,10 @@ from layerpool.errors import LayerpoolError
 from layerpool.settings import WorkerLimits
 
 LIMITS = WorkerLimits(10**9, 10**9)
+
+
+async def poll_limits():
+    return LIMITS
 
 
 class FakeWorker:
@@ -25,7 +30,7 @@ class FakeWorker:
 
 async def test_drain_waits_until_the_worker_owns_no_layers():
     worker = FakeWorker()
-    drain = asyncio.create_task(drain_worker(worker, LIMITS, ShutdownRequest(), timeout_s=600))
+    drain = asyncio.create_task(drain_worker(worker, poll_limits, ShutdownRequest(), timeout_s=600))
     await asyncio.sleep(0.2)
     assert worker.limits.is_paused
     assert not drain.done()
@@ -34,7 +39,7 @@ async def test_drain_waits_until_the_worker_owns_no_layers():
 
 
 async def test_drain_ends_at_its_timeout(caplog):
-    await asyncio.wait_for(drain_worker(FakeWorker(), LIMITS, ShutdownRequest(), 0.1), 30)
+    await asyncio.wait_for(drain_worker(FakeWorker(), poll_limits, ShutdownRequest(), 0.1), 30)
     assert "before the drain has finished" in caplog.text
 
 
@@ -45,15 +50,30 @@ async def test_drain_shortens_the_timeout_of_a_running_pause(pause_timeout_s, ex
     limits = WorkerLimits(
         10**9, 10**9, is_paused=True, pause_reason="schedule", pause_timeout_s=pause_timeout_s
     )
-    await drain_worker(worker, limits, ShutdownRequest(), timeout_s=20)
+    await drain_worker(worker, mock.AsyncMock(return_value=limits), ShutdownRequest(), timeout_s=20)
     assert (worker.limits.pause_reason, worker.limits.pause_timeout_s) == ("schedule", expected_s)
+
+
+async def test_drain_follows_a_later_pause_and_limit():
+    worker, applied = FakeWorker(), []
+    samples = mock.AsyncMock(side_effect=[LIMITS, WorkerLimits(10**8, 10**9, is_paused=True)])
+
+    def record_limits(limits):
+        applied.append((limits.memory_bytes, limits.pause_reason, limits.pause_timeout_s))
+        worker.owns_layers = len(applied) < 2
+
+    worker.set_limits = record_limits
+    await asyncio.wait_for(drain_worker(worker, samples, ShutdownRequest(), timeout_s=120), 30)
+    assert applied == [(10**9, "shutdown", 120), (10**8, "owner", 20)]
 
 
 async def test_second_signal_ends_the_drain():
     with handle_termination_signals() as shutdown:
         signal.raise_signal(signal.SIGTERM)
         await shutdown.requested.wait()
-        drain = asyncio.create_task(drain_worker(FakeWorker(), LIMITS, shutdown, timeout_s=600))
+        drain = asyncio.create_task(
+            drain_worker(FakeWorker(), poll_limits, shutdown, timeout_s=600)
+        )
         await asyncio.sleep(0.2)
         assert not drain.done()
         signal.raise_signal(signal.SIGINT)

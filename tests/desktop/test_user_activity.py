@@ -19,9 +19,9 @@ from tests.desktop.pool_helpers import BackgroundLoad, get_node
 needs_linux = pytest.mark.skipif(sys.platform != "linux", reason="replaces loginctl")
 
 
-def format_session(session_type, idle_hint, since_s, session_class="user"):
+def format_session(session_type, idle_hint, since_s, session_class="user", state="active"):
     return (
-        f"Type={session_type}\nClass={session_class}\n"
+        f"Type={session_type}\nClass={session_class}\nState={state}\n"
         f"IdleHint={idle_hint}\nIdleSinceHint={since_s * 10**6}\n"
     )
 
@@ -33,6 +33,7 @@ def format_session(session_type, idle_hint, since_s, session_class="user"):
         ([("x11", "yes", 400)], 600),
         ([("x11", "yes", 400), ("tty", "no", 950)], 50),
         ([("x11", "no", 0, "greeter"), ("unspecified", "no", 0)], math.inf),
+        ([("wayland", "no", 100, "user", "closing"), ("x11", "yes", 400)], 600),
     ],
 )
 def test_idle_time_is_that_of_the_most_recently_used_session(sessions, expected_s):

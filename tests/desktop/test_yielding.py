@@ -8,6 +8,7 @@ import sys
 import psutil
 import pytest
 
+from layerpool.desktop import cpu_pressure
 from layerpool.desktop.cgroups import read_cpu_quota
 from layerpool.desktop.cpu_pressure import (
     MAX_RECOVERY_S,
@@ -118,3 +119,14 @@ def test_worker_sheds_everything_beside_a_render_and_returns_when_it_is_needed(s
             assert get_state()[1]
         finally:
             render.kill()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="replaces /proc/stat")
+def test_offline_cores_do_not_shift_the_numbers_of_the_others(tmp_path, monkeypatch):
+    rows = [f"cpu{core} {core * 100} 0 0 0 0 0 0 0 0 0\n" for core in (0, 2, 4, 6)]
+    (tmp_path / "stat").write_text("cpu  0 0 0 0 0 0 0 0 0 0\n" + "".join(rows))
+    monitor = cpu_pressure.CpuMonitor()
+    monkeypatch.setattr(psutil, "PROCFS_PATH", str(tmp_path))
+    monkeypatch.setattr(cpu_pressure, "STATISTICS_PATH", tmp_path / "stat", raising=False)
+    monkeypatch.setattr(cpu_pressure, "_get_cores", lambda process: {2, 6})
+    assert monitor._read_counters().busy_s == {2: 2.0, 6: 6.0}

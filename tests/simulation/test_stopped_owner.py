@@ -5,8 +5,11 @@ import dataclasses
 import pytest
 
 from layerpool.leader.transitions import PlanTransitions
+from tests.simulation import test_planned_moves
 from tests.simulation.model import FULL_LAYER_BYTES
 from tests.simulation.pool import SimulatedPool
+
+start_pool = test_planned_moves.start_pool
 
 
 class StoppedOwnerPool(SimulatedPool):
@@ -42,3 +45,19 @@ def test_failover_from_a_stopped_owner_replays_nothing(seed, monkeypatch):
     monkeypatch.setattr(PlanTransitions, "_apply_decision", record_decision)
     StoppedOwnerPool(seed).run()
     assert cache_losses == [False]
+
+
+def test_worker_stops_and_resumes_without_a_new_plan(start_pool, monkeypatch):
+    pool = start_pool([14])
+    client, (worker,) = pool.start_stream(10, 60), pool.workers
+    pool.wait_until(lambda: client.token_count, 20)
+    # A leader does nothing else while the store cannot write its pending plan.
+    monkeypatch.setattr(PlanTransitions, "update_plans", lambda transitions, now_s: None)
+    worker.set_limits(dataclasses.replace(worker.limits, is_paused=True, pause_timeout_s=1.0))
+    pool.run_for(2)
+    token_count = client.token_count
+    pool.run_for(5)
+    assert client.token_count == token_count < 60
+    worker.apply_limits()
+    pool.wait_until(lambda: client.is_done, 60)
+    assert client.token_count == 60

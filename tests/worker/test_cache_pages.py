@@ -14,6 +14,7 @@ from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.worker import pages
 from layerpool.worker.cache.paged import CacheInUseError, PagedCache
 from layerpool.worker.pages import map_array, populate_pages
+from tests.worker.test_huge_pages import list_resident_frames
 
 ENTRY_BYTES = 512  # below MIN_HUGE_PAGE_ENTRY_BYTES, so residency is exact to a page
 TOKEN_COUNT = 2**16
@@ -172,3 +173,20 @@ def test_dropped_mapping_counts_as_unreleased_until_its_pages_are_returned(monke
     assert pages.get_unreleased_bytes() >= 2**30
     release_queue.get().release_pages()
     assert pages.get_unreleased_bytes() < 2**30
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="reads /proc")
+def test_block_table_is_resident_only_where_it_is_used():
+    context_tokens, sequence_count = 2**18, 2000
+    cache = PagedCache(8, context_tokens, 2**32)
+
+    def allocate_blocks(sequence_ids, token_count):
+        counts = np.full(len(sequence_ids), token_count)
+        cache.create_layout(cache.get_indexes(sequence_ids), 0 * counts, counts)
+
+    allocate_blocks(range(8), context_tokens)
+    cache.release_sequences(range(8))
+    assert not list_resident_frames(cache._block_tables)
+    allocate_blocks(range(sequence_count), 40)
+    allocate_blocks([0], context_tokens + 1)  # the table grows
+    assert len(list_resident_frames(cache._block_tables)) <= sequence_count + 16

@@ -185,7 +185,7 @@ async def _serve_model(
         _follow_cpu_limits(config, worker),
     ):
         await apply_limits_until_shutdown(worker, sampler.poll_limits, shutdown, config.keep_awake)
-        await drain_worker(worker, await sampler.poll_limits(), shutdown, config.shutdown_timeout_s)
+        await drain_worker(worker, sampler.poll_limits, shutdown, config.shutdown_timeout_s)
 
 
 def run_worker_process(config: WorkerConfig) -> None:

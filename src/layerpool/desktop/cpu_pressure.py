@@ -3,11 +3,12 @@
 A slow worker proves nothing: a quota, a hypervisor or another layerpool process slows it too.
 """
 
+import itertools
 import math
 import re
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -29,6 +30,7 @@ PREMATURE_RETURN_S = 300.0
 PROCESS_SCAN_INTERVAL_S = 10.0
 YIELDING_SCAN_INTERVAL_S = 60.0  # a scan takes time from the programs that it yields to
 TASK_DIRECTORY = Path("/proc/self/task")
+STATISTICS_PATH = Path("/proc/stat")
 
 _LAYERPOOL_COMMAND = re.compile(r"(^|[\s/\\'])layerpool(\.exe|(\.\w+)*)(['\s]|$)")
 
@@ -103,6 +105,13 @@ def _get_cores(process: psutil.Process) -> set[int]:
     return set(process.cpu_affinity())
 
 
+def _list_online_cores() -> Iterable[int]:
+    """Return the numbers of the cores of `psutil.cpu_times`, which omits offline ones on Linux."""
+    if sys.platform != "linux":
+        return itertools.count()
+    return map(int, re.findall(r"(?m)^cpu(\d+) ", STATISTICS_PATH.read_text()))
+
+
 class CpuMonitor:
     def __init__(self) -> None:
         self.state = YieldState()
@@ -127,11 +136,8 @@ class CpuMonitor:
 
     def _read_counters(self) -> CpuCounters:
         cores = _get_cores(self._process)
-        times = {
-            core: core_times
-            for core, core_times in enumerate(psutil.cpu_times(percpu=True))
-            if core in cores
-        }
+        online_times = zip(_list_online_cores(), psutil.cpu_times(percpu=True), strict=False)
+        times = {core: core_times for core, core_times in online_times if core in cores}
         layerpool_s, run_s, wait_s = {}, {}, {}
         for process in (self._process, *self._layerpool_processes):
             with suppress(psutil.Error):

@@ -78,23 +78,34 @@ async def apply_limits_until_shutdown(
         inhibitor.set_active(False)
 
 
-async def drain_worker(
-    worker: SupervisedWorker, limits: WorkerLimits, shutdown: ShutdownRequest, timeout_s: float
-) -> None:
-    """Pause `worker`, without saving the pause, and wait for its layers to move to other nodes."""
-    logger.info("draining for at most %g s; a second signal exits immediately", timeout_s)
+def _add_shutdown_pause(limits: WorkerLimits, timeout_s: float) -> WorkerLimits:
     if limits.is_paused:
-        pause_timeout_s = min(limits.pause_timeout_s, timeout_s)
-        limits = dataclasses.replace(limits, pause_timeout_s=pause_timeout_s)
-    else:
-        limits = dataclasses.replace(
-            limits, is_paused=True, pause_reason="shutdown", pause_timeout_s=timeout_s
-        )
-    worker.set_limits(limits)
-    start_s = time.monotonic()
-    while worker.owns_layers:
+        return dataclasses.replace(limits, pause_timeout_s=min(limits.pause_timeout_s, timeout_s))
+    return dataclasses.replace(
+        limits, is_paused=True, pause_reason="shutdown", pause_timeout_s=timeout_s
+    )
+
+
+async def drain_worker(
+    worker: SupervisedWorker,
+    poll_limits: Callable[[], Awaitable[WorkerLimits]],
+    shutdown: ShutdownRequest,
+    timeout_s: float,
+) -> None:
+    """Pause `worker`, without saving the pause, and wait for its layers to move to other nodes.
+
+    The desktop's limits keep applying meanwhile.
+    """
+    logger.info("draining for at most %g s; a second signal exits immediately", timeout_s)
+    start_s = next_sample_s = time.monotonic()
+    while True:
+        if time.monotonic() >= next_sample_s:
+            worker.set_limits(_add_shutdown_pause(await poll_limits(), timeout_s))
+            next_sample_s = time.monotonic() + SAMPLE_INTERVAL_S
+        if not worker.owns_layers:
+            logger.info("drained in %.2f s", time.monotonic() - start_s)
+            return
         if shutdown.is_forced or time.monotonic() - start_s >= timeout_s:
             logger.warning("exiting before the drain has finished; the pool recovers the layers")
             return
         await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
-    logger.info("drained in %.2f s", time.monotonic() - start_s)

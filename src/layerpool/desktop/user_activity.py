@@ -12,7 +12,7 @@ from layerpool.errors import LayerpoolError
 
 ACTIVITY_POLL_INTERVAL_S = 3.0
 COMMAND_TIMEOUT_S = 10.0
-_SESSION_PROPERTIES = ("Class", "Type", "IdleHint", "IdleSinceHint")
+_SESSION_PROPERTIES = ("Class", "Type", "State", "IdleHint", "IdleSinceHint")
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +60,8 @@ def measure_idle_time_s() -> float:
 def parse_logind_idle_time_s(text: str, unix_time_s: float) -> float:
     """Return the shortest idle time of any user's session.
 
-    `text` has a paragraph for each session. Login screens and cron jobs are not users.
+    `text` has a paragraph for each session. Login screens and cron jobs are not users. A session
+    stays listed as closing after its logout, with its last hint, while any of its processes runs.
 
     A desktop environment sets `IdleHint` after its own delay. For a terminal, `IdleSinceHint` is
     the time of the last input.
@@ -70,6 +71,8 @@ def parse_logind_idle_time_s(text: str, unix_time_s: float) -> float:
         session = dict(re.findall(r"(?m)^(\w+)=(.*)$", paragraph))
         since_s = int(session.get("IdleSinceHint", 0)) / 1e6
         if not session.get("Class", "").startswith("user") or session["Type"] == "unspecified":
+            continue
+        if session.get("State") == "closing":
             continue
         if session["Type"] == "tty" or session["IdleHint"] == "yes":
             idle_times_s.append(max(unix_time_s - since_s, 0.0))

@@ -254,6 +254,12 @@ class Backend(Protocol):
         This neither blocks nor changes a result.
         """
 
+    def set_spare_memory(self, size_bytes: int) -> None:
+        """Let the workspace exceed its fixed size by `size_bytes`, and free any excess.
+
+        Long contexts are faster with it. This neither blocks nor changes a result.
+        """
+
     def get_statistics(self) -> dict[str, float]:
         """Return cumulative counters for reports. The planner never reads them."""
 

@@ -198,6 +198,9 @@ class SimulatedHost(Host):
     def open_directory(self, path: Path) -> Disk:
         return self.machine.disk
 
+    def set_spare_memory(self, size_bytes: int) -> None:
+        """Do nothing, since a simulated backend has no workspace."""
+
     def is_prefetch_enabled(self) -> bool:
         return self.machine.is_prefetch_enabled
 

@@ -52,6 +52,11 @@ class MemoryGuard:
         )
         return max(entry_count * size_bytes - MAX_CHECKSUM_BYTES, 0)
 
+    @property
+    def spare_workspace_bytes(self) -> int:
+        """What a kernel may take beside the allowance. A preempting job has its own workspace."""
+        return max(self._get_free_bytes() - self._host.get_unreleased_bytes(), 0) // 4
+
     def limit_runtime_memory(self, now_s: float, resident_bytes: int) -> None:
         """Trim the heap. Collect garbage, which stalls the stage, only near the allowance."""
         is_near_allowance = resident_bytes - self._get_used_bytes() > MAX_RUNTIME_BYTES

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections import deque
+from collections.abc import Callable
 from itertools import groupby
 from typing import Protocol
 
@@ -104,6 +105,7 @@ class WorkerNode:
         self.jobs: list[Job] = []  # handed to the compute thread
         cache.is_in_use = self.caches.prompts.is_in_use = lambda: bool(self.jobs)
         cache.get_accessed_length = self._get_accessed_length
+        self.may_compute: Callable[[], bool] = lambda: True  # False after a pause's timeout
         self.rejected_frame_count = 0
         self.needs_fence = False  # as in `WorkerReport`
         self._pool_id = pool_id
@@ -457,6 +459,10 @@ class WorkerNode:
             self._sharing.record_job(job, queued, self._slowdown.estimate_backlog_s(queued))
         self._process_queue()
 
+    def resume_jobs(self) -> None:
+        """Call this when `may_compute` has become True."""
+        self._process_queue()
+
     def withdraw_outdated_jobs(self) -> None:
         """Take back the jobs that have not started, so that the newest plan routes them.
 
@@ -518,6 +524,8 @@ class WorkerNode:
                 relayed = msgspec.structs.replace(microbatch, stamp=self.stamp, is_relayed=True)
                 self._port.send_microbatch(stage.node, relayed, self._queue[microbatch_id][1])
             elif verdict is Verdict.ACCEPT and stage:
+                if not self.may_compute():
+                    continue
                 if microbatch.route is Route.PROMPT:
                     self.caches.demand.record_microbatch(microbatch)
                 # A job ends where a row exits or the cache changes; the next job continues there.

@@ -131,6 +131,7 @@ class WorkerRuntime:
         self._receivers: list[ActivationReceiver] = []  # oldest first
         self._resident_bytes = 0
         self._peak_resident_bytes = 0
+        self.node.may_compute = lambda: get_time_s() < self._stop_s
         endpoint.link.is_cpu_limited = self._is_cpu_limited
         self.executor.start_probe()
         tasks.start_task(self.loader.load_layers_forever())
@@ -150,6 +151,7 @@ class WorkerRuntime:
         self._disk.limit_bytes = limits.disk_bytes
         self.loader.is_paused = limits.is_paused or limits.is_yielding
         self.executor.cpu_fraction = limits.cpu_fraction
+        was_stopped = not self.node.may_compute()
         is_resumed = limits.pause_reason == "schedule" != self._limits.pause_reason
         if is_resumed or not limits.is_paused:
             self._stop_s = self._stop_imminent_s = math.inf
@@ -158,6 +160,8 @@ class WorkerRuntime:
             imminent_s = get_time_s() + limits.pause_timeout_s / 2
             self._stop_imminent_s = min(self._stop_imminent_s, imminent_s)
         self._limits = limits
+        if was_stopped and self.node.may_compute():
+            self.node.resume_jobs()
 
     def create_report(self, is_for_leader: bool) -> WorkerReport:
         node, assignment = self.node, self.node.assignment
@@ -212,7 +216,7 @@ class WorkerRuntime:
             withheld_memory_bytes=self._limits.withheld_memory_bytes,
             pause_end_delay_s=pause_end_s and pause_end_s - get_unix_time_s(),
             network_cap_bytes_per_s=self._limits.network_bytes_per_s,
-            is_stopped=get_time_s() >= self._stop_s,
+            is_stopped=not node.may_compute(),
             is_stop_imminent=get_time_s() >= self._stop_imminent_s,
             sent_s=get_time_s(),
             prompt_cache_layers=frozenset(node.caches.layers.difference(replica_layers)),
@@ -290,6 +294,7 @@ class WorkerRuntime:
             self._progress_s = self._job_start_s
         entry_count = len(job.layers) * int(job.layout.token_counts.sum())
         self._memory.release_pages_for_write(entry_count * self.node.cache.entry_bytes)
+        self._backend.set_spare_memory(self._memory.spare_workspace_bytes)
         self.executor.start_job(job)
         self._check_cache_growth()
 
@@ -435,6 +440,7 @@ class WorkerRuntime:
     async def _maintain_memory(self) -> None:
         while True:
             self._enforce_memory_limit()
+            self._backend.set_spare_memory(self._memory.spare_workspace_bytes)
             self.loader.is_prefetch_enabled = self._host.is_prefetch_enabled()
             self._populator.populate_ranges(self._memory.prepare_pages())
             self._populator.populate_new_blocks()

@@ -100,3 +100,16 @@ def test_integer_sums_do_not_overflow(name, magnitude):
         np.testing.assert_allclose(actual, magnitude, rtol=3e-4, atol=1e-10)
     else:
         np.testing.assert_allclose(actual, min(magnitude, 65504), rtol=3e-4)
+
+
+@pytest.mark.parametrize("cache_type", CACHE_TYPES)
+@pytest.mark.parametrize("workspace_bytes", [1, 60_000, 200_000])
+def test_small_workspace_changes_no_bit(monkeypatch, cache_type, workspace_bytes):
+    """These sizes allow one task at a time, fewer tasks than threads, and one gathered head."""
+    projections = np.float32(np.random.default_rng(0).normal(size=(TOKEN_COUNT, 18, 64)))
+    arguments = (projections, (12, 3), [1, 14, 263, 264, TOKEN_COUNT], cache_type)
+    monkeypatch.setattr("layerpool.models.llama.kernels.MIN_WORKSPACE_BYTES", workspace_bytes)
+    kernels = Kernels(3)
+    kernels.set_spare_memory(0)
+    expected = attend_in_chunks(Kernels(1), *arguments)
+    assert attend_in_chunks(kernels, *arguments).tobytes() == expected.tobytes()

@@ -56,7 +56,9 @@ def test_multiplication_detects_a_flipped_bit_for_each_row_count(instruction_set
         *(2**exponent for exponent in range(1, 14)),
         pytest.param(
             2 * MULTIPLIER_PERIOD_WORD_COUNT,
-            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="equal multipliers"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="equal multipliers"
+            ),
         ),
     ],
 )

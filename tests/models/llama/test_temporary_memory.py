@@ -3,6 +3,7 @@
 import tracemalloc
 
 import numpy as np
+import psutil
 import pytest
 
 from layerpool.models.directory import open_model
@@ -70,3 +71,19 @@ def test_forward_memory_is_bounded(model, layer):
         tokens = slice(row * length, (row + 1) * length)
         assert (layer.forward(inputs[tokens], row_layout, expected_cache) == outputs[tokens]).all()
     assert (cache == expected_cache).all()
+
+
+def test_workspace_of_a_long_context_follows_the_spare_memory(model):
+    backend, process, position = create_backend(model.manifest, 8), psutil.Process(), 2**17
+    layer, block_count = model.load_layer(backend, 0), position // BLOCK_TOKEN_COUNT + 8
+    tables = np.zeros((1, block_count), np.int32)
+    layout = BatchLayout(np.array([position]), np.array([256]), tables)
+    cache = np.zeros((BLOCK_TOKEN_COUNT, model.manifest.cache_bytes_per_token), np.uint8)
+    inputs, start_bytes = layer.embed(np.arange(256)), process.memory_info().rss
+    backend.set_spare_memory(0)
+    layer.forward(inputs, layout, cache)
+    assert process.memory_info().rss - start_bytes < 2 * MAX_TEMPORARY_BYTES
+    backend.set_spare_memory(2**30)
+    layer.forward(inputs, layout, cache)
+    backend.set_spare_memory(0)
+    assert process.memory_info().rss - start_bytes < 2 * MAX_TEMPORARY_BYTES

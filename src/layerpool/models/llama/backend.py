@@ -59,6 +59,9 @@ class LlamaBackend:
     def set_thread_count(self, thread_count: int) -> None:
         self.kernels.set_thread_count(thread_count)
 
+    def set_spare_memory(self, size_bytes: int) -> None:
+        self.kernels.set_spare_memory(size_bytes)
+
     def compute_known_answer(self) -> str:
         """Run a small one-layer model with this model's head size and RoPE, in each weight type."""
         hasher = blake3()

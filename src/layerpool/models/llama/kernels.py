@@ -5,6 +5,7 @@ from __future__ import annotations
 import ctypes
 import importlib.util
 import os
+import sys
 import threading
 import weakref
 from functools import cache
@@ -22,6 +23,7 @@ from layerpool.models.llama.weights import BLOCK_SIZE, FloatArray
 INSTRUCTION_SET_VARIABLE = "LAYERPOOL_INSTRUCTION_SET"
 INSTRUCTION_SETS = ("avx512_bf16", "avx512", "avx2_vnni", "avx2", "neon", "portable")
 MAX_THREAD_COUNT = 1024
+MIN_WORKSPACE_BYTES = 24 * 2**20  # a part of the worker's `RUNTIME_ALLOWANCE_BYTES`
 
 _STATUS_OUT_OF_MEMORY = 1
 _STATUS_INVALID_BLOCK = 2
@@ -61,6 +63,8 @@ def _declare_functions(library: ctypes.CDLL) -> None:
     library.get_instruction_set.restype = pointer
     library.compute_row_checksums.argtypes = [pointer] * 3 + [integer] * 2
     library.compute_row_checksums.restype = None
+    library.limit_workspace.argtypes = [pointer, integer]
+    library.limit_workspace.restype = None
     library.destroy_context.argtypes = [pointer]
     library.destroy_context.restype = None
     library.multiply_matrix.argtypes = [pointer] * 5 + [integer] * 2
@@ -123,6 +127,7 @@ class Kernels:
         self._library = load_library()
         self._lock = threading.RLock()  # a `YieldCallback` may call kernels
         self._call_depth = 0
+        self._requested_workspace_bytes = sys.maxsize
         self._create_context()
         self._functions = self._library.get_instruction_set(self._context)
 
@@ -135,12 +140,28 @@ class Kernels:
             raise KernelError(f"thread_count={thread_count} is outside 1..{MAX_THREAD_COUNT}")
         self._requested_thread_count = thread_count
 
+    def set_spare_memory(self, size_bytes: int) -> None:
+        """Implement that method of `Backend`. A running kernel keeps its workspace."""
+        step_count = 1 + size_bytes // MIN_WORKSPACE_BYTES  # so that the limit seldom changes
+        self._requested_workspace_bytes = step_count * MIN_WORKSPACE_BYTES
+        if self._lock.acquire(blocking=False):
+            try:
+                self._limit_workspace()
+            finally:
+                self._lock.release()
+
+    def _limit_workspace(self) -> None:
+        if self._workspace_bytes != self._requested_workspace_bytes and not self._call_depth:
+            self._workspace_bytes = self._requested_workspace_bytes
+            self._library.limit_workspace(self._context, self._workspace_bytes)
+
     def _create_context(self) -> None:
         thread_count = self._requested_thread_count
         context = self._library.create_context(self.instruction_set.encode(), thread_count)
         if not context:
             raise KernelError(f"cannot start {thread_count} kernel threads")
         self._context, self._thread_count = context, thread_count
+        self._workspace_bytes = sys.maxsize
         self._destroy_context = weakref.finalize(self, self._library.destroy_context, context)
         self._destroy_context.atexit = False
 
@@ -228,6 +249,7 @@ class Kernels:
                 destroy_previous_context = self._destroy_context
                 self._create_context()
                 destroy_previous_context()
+            self._limit_workspace()
             self._call_depth += 1
             try:
                 status = getattr(self._library, name)(self._context, *arguments)

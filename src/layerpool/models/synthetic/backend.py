@@ -79,6 +79,9 @@ class SyntheticBackend:
     def set_thread_count(self, thread_count: int) -> None:
         """Do nothing, since the cost model describes one thread."""
 
+    def set_spare_memory(self, size_bytes: int) -> None:
+        """Do nothing, since no array grows with the context."""
+
     def get_statistics(self) -> dict[str, float]:
         return {
             "kernel_cpu_s": self.budget.kernel_cpu_s,

@@ -20,6 +20,7 @@ from layerpool.worker.pages import CacheMemory, create_cache_memory, map_array
 
 MIN_HUGE_PAGE_ENTRY_BYTES = 1024
 MIN_SPARE_BLOCK_COUNT = 128
+BLOCK_INDEX_BYTES = 4
 GROWTH_RATIO = 1.5
 MAX_UNPOPULATED_BYTES = 32 * 2**20
 """Of a layer that accepts copies. A huge page's fault takes up to 12 ms on a virtual machine."""
@@ -77,8 +78,8 @@ class PagedCache:
         blocks_per_sequence = -(-max_context_tokens // BLOCK_TOKEN_COUNT)
         self._block_bytes = entry_bytes * BLOCK_TOKEN_COUNT
         self._max_block_count = max_layer_bytes // self._block_bytes
-        self._block_tables = np.zeros((MAX_SEQUENCE_COUNT, blocks_per_sequence), np.int32)
         self._block_counts: IndexArray = np.zeros(MAX_SEQUENCE_COUNT, np.int64)
+        self._map_block_tables(blocks_per_sequence)
         self._free_indexes = list(range(MAX_SEQUENCE_COUNT))
         self._free_blocks: list[int] = []  # a heap: reusing low blocks keeps few pages resident
         self._resident_free_blocks: set[int] = set()
@@ -422,9 +423,19 @@ class PagedCache:
         self._resize_block_tables(self._block_tables.shape[1])
 
     def _resize_block_tables(self, column_count: int) -> None:
-        tables = self._block_tables[: self.index_limit]
-        self._block_tables = np.zeros((len(self._block_counts), column_count), np.int32)
-        self._block_tables[: len(tables), : tables.shape[1]] = tables
+        tables = self._block_tables
+        self._map_block_tables(column_count)
+        for index, count in enumerate(self._block_counts[: self.index_limit].tolist()):
+            if count:
+                self._block_tables[index, :count] = tables[index, :count]
+
+    def _map_block_tables(self, column_count: int) -> None:
+        """A row has space for a whole context, so only the pages of its used part are resident."""
+        size_bytes = len(self._block_counts) * column_count * BLOCK_INDEX_BYTES
+        self._table_memory = create_cache_memory(size_bytes, size_bytes)
+        self._table_memory.set_huge_pages(False)
+        array = self._table_memory.get_array()[:size_bytes]
+        self._block_tables = array.view(np.int32).reshape(-1, column_count)
 
     def _reserve_blocks(self, block_count: int) -> None:
         required_count = self.used_block_count + block_count
@@ -442,6 +453,11 @@ class PagedCache:
         self._resident_free_blocks.update(blocks)
         for block in blocks:
             heapq.heappush(self._free_blocks, block)
+        start = (int(index) * self._block_tables.shape[1] + kept_count) * BLOCK_INDEX_BYTES
+        first_page = -(-start // mmap.PAGESIZE)
+        end_page = (start + len(blocks) * BLOCK_INDEX_BYTES) // mmap.PAGESIZE
+        if first_page < end_page:
+            self._table_memory.release_range(first_page * mmap.PAGESIZE, end_page * mmap.PAGESIZE)
         self._block_counts[index] = kept_count
 
     def _allocate_block(self) -> int:

@@ -35,10 +35,15 @@ static int64_t get_task_token_count(const AttentionJob *job) {
     return get_maximum(1, job->task_query_count * job->key_head_count / job->query_head_count);
 }
 
+static int64_t get_head_bytes(const AttentionJob *job, int64_t key_count) {
+    return 2 * key_count * job->head_size * sizeof(uint16_t);
+}
+
 static bool is_gathered(const AttentionJob *job, int64_t first, int64_t count) {
+    int64_t key_count = job->token_positions[first] + count;
     return job->cache_type == CACHE_FLOAT16 &&
            count * job->query_head_count >= MIN_GATHERED_QUERY_COUNT * job->key_head_count &&
-           job->token_positions[first] + count >= MIN_GATHERED_KEY_COUNT;
+           key_count >= MIN_GATHERED_KEY_COUNT && get_head_bytes(job, key_count) <= job->max_gathered_bytes;
 }
 
 /* A decode step is bound by memory, so it checks the entries while it reads them. The tasks of a
@@ -103,16 +108,24 @@ static void gather_block(const void *argument, int64_t block, int thread_index) 
 static Status run_attention_tasks(Context *context, AttentionJob *job) {
     if (!job->task_count) return STATUS_OK;
     GatheredHeads *heads = &job->gathered;
-    int64_t scratch_size = context->thread_count * job->scratch_size;
-    job->scratch = reserve_workspace(
-        context, scratch_size * sizeof(float) +
-                     2 * heads->head_count * heads->key_count * job->head_size * sizeof(uint16_t));
+    int64_t gathered_bytes = heads->head_count * get_head_bytes(job, heads->key_count);
+    int64_t max_count = (context->max_workspace_bytes - gathered_bytes) / sizeof(float) / job->scratch_size;
+    int64_t scratch_count = get_maximum(1, get_minimum(max_count, context->thread_count));
+    int64_t scratch_size = scratch_count * job->scratch_size;
+    job->scratch = reserve_workspace(context, scratch_size * sizeof(float) + gathered_bytes);
     if (!job->scratch) return STATUS_OUT_OF_MEMORY;
     heads->entries = (uint16_t *)(job->scratch + scratch_size);
     if (heads->head_count)
         run_preemptible_tasks(context, gather_block, job,
                               divide_rounding_up(heads->key_count, BLOCK_TOKEN_COUNT));
-    run_preemptible_tasks(context, context->instruction_set->attend_tokens, job, job->task_count);
+    AttentionJob round = *job;
+    round.has_task_scratch = scratch_count < context->thread_count;
+    int64_t round_size = round.has_task_scratch ? scratch_count : job->task_count;
+    for (int64_t first = 0; first < job->task_count; first += round_size) {
+        round.tasks = job->tasks + first;
+        run_preemptible_tasks(context, context->instruction_set->attend_tokens, &round,
+                              get_minimum(round_size, job->task_count - first));
+    }
     return STATUS_OK;
 }
 
@@ -120,9 +133,11 @@ static Status run_attention_tasks(Context *context, AttentionJob *job) {
 static Status attend_gathered_heads(Context *context, AttentionJob job, int64_t first, int64_t count) {
     int64_t key_count = job.token_positions[first] + count;
     int64_t head_task_count = divide_rounding_up(count, get_task_token_count(&job));
-    int64_t max_head_count =
-        get_maximum(GATHERED_BYTES / (2 * key_count * job.head_size * sizeof(uint16_t)),
-                    divide_rounding_up(4 * context->thread_count, head_task_count));
+    int64_t head_bytes = get_head_bytes(&job, key_count);
+    int64_t max_head_count = get_minimum(
+        job.max_gathered_bytes / head_bytes,
+        get_maximum(GATHERED_BYTES / head_bytes,
+                    divide_rounding_up(4 * context->thread_count, head_task_count)));
     job.tasks += job.task_count;
     for (int64_t head = 0; head < job.key_head_count; head += max_head_count) {
         int64_t head_count = get_minimum(max_head_count, job.key_head_count - head);
@@ -178,7 +193,7 @@ EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cach
         .token_rows = token_rows, .token_positions = token_positions, .block_tables = block_tables,
         .table_width = table_width, .query_head_count = query_head_count,
         .key_head_count = key_head_count, .head_size = head_size, .cache_type = cache_type,
-        .checksums = checksums,
+        .checksums = checksums, .max_gathered_bytes = context->max_workspace_bytes / 2,
     };
     int64_t tile_count = /* at least four tasks a thread where possible, to balance the load */
         token_count * query_head_count / (4 * context->thread_count * TILED_QUERY_COUNT);
@@ -187,6 +202,10 @@ EXPORT Status attend_tokens(Context *context, float *projections, uint16_t *cach
     for (int64_t first = 0, count; first < token_count; first += count) {
         count = count_sequence_tokens(&job, first, token_count);
         if (!has_valid_blocks(&job, first, count, block_count)) return STATUS_INVALID_BLOCK;
+        int64_t tile_size = get_scratch_size(&job, 1, TILED_QUERY_COUNT, token_positions[first] + count);
+        /* A narrow tile is slower than a whole one, but faster than idle threads. */
+        if (context->thread_count * tile_size * (int64_t)sizeof(float) > context->max_workspace_bytes / 2)
+            job.task_query_count = TASK_QUERY_COUNT;
     }
     job.tasks = malloc(token_count * key_head_count * sizeof(AttentionTask));
     if (!job.tasks) return STATUS_OUT_OF_MEMORY;

@@ -204,7 +204,7 @@ static void attend_tokens(const void *argument, int64_t task_index, int thread_i
     const AttentionJob *job = argument;
     AttentionTask *task = &job->tasks[task_index];
     EntrySums sums = {0};
-    float *scores = job->scratch + thread_index * job->scratch_size;
+    float *scores = job->scratch + (job->has_task_scratch ? task_index : thread_index) * job->scratch_size;
     int64_t query_count = task->token_count * job->query_head_count / job->key_head_count;
     if (job->cache_type == CACHE_INT16) run_integer_task(job, task, scores, &sums);
     else if (query_count >= MIN_TILED_QUERY_COUNT || job->gathered.head_count)

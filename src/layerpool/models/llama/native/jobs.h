@@ -105,7 +105,9 @@ typedef struct {
     float *output;               /* [token, query head, head_size] */
     AttentionTask *tasks;
     GatheredHeads gathered; /* if it has heads, all tasks read these */
-    float *scratch; /* [thread, scratch_size] */
+    float *scratch; /* [thread or task, scratch_size] */
+    bool has_task_scratch; /* the memory suffices for fewer tasks than there are threads */
+    int64_t max_gathered_bytes;
     int64_t table_width, query_head_count, key_head_count, head_size, scratch_size, task_count;
     int64_t task_query_count; /* of one key-value head */
     CacheType cache_type;

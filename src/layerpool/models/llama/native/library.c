@@ -63,10 +63,22 @@ EXPORT Context *create_context(const char *instruction_set, int64_t thread_count
     if (!context) return NULL;
     context->instruction_set = find_instruction_set(instruction_set);
     context->thread_count = thread_count;
+    context->max_workspace_bytes = INT64_MAX;
     if (context->instruction_set) context->pool = create_thread_pool((int)thread_count);
     if (context->pool) return context;
     free(context);
     return NULL;
+}
+
+/* Also frees each workspace above size_bytes, so no other call may be running. */
+EXPORT void limit_workspace(Context *context, int64_t size_bytes) {
+    context->max_workspace_bytes = size_bytes;
+    Workspace *workspaces[] = {&context->workspace, &context->nested_workspace};
+    for (int index = 0; index < 2; index++)
+        if (workspaces[index]->size_bytes > (size_t)size_bytes) {
+            free(workspaces[index]->memory);
+            *workspaces[index] = (Workspace){0};
+        }
 }
 
 EXPORT void destroy_context(Context *context) {

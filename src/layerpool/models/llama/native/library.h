@@ -39,6 +39,7 @@ typedef struct {
     const InstructionSet *instruction_set;
     ThreadPool *pool;
     int64_t thread_count;
+    int64_t max_workspace_bytes; /* attention exceeds it only for one task */
     Workspace workspace, nested_workspace; /* the second is for the calls from yield_thread */
     Preemption preemption;
 } Context;
