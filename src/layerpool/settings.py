@@ -9,6 +9,8 @@ from typing import Literal, NamedTuple
 
 RUNTIME_ALLOWANCE_BYTES = 200_000_000
 """Part of a worker's memory limit that is set aside for the interpreter and its buffers."""
+QUEUED_ACTIVATION_BYTES = 24 * 2**20
+"""The part of that allowance for the activations that wait on a worker."""
 
 DEFAULT_PAUSE_TIMEOUT_S = 20.0
 

@@ -352,3 +352,17 @@ def test_suspension_of_the_prompt_route_doubles_while_its_handovers_fail():
         pipeline.confirming_stages = stages
         durations_s.append(measure_suspension_s(str(index)))
     assert durations_s == [5, 10, 20, 0, 5]
+
+
+def test_chunks_in_flight_stay_within_the_memory_of_one_stage():
+    token_counts = []
+    for max_count in (10**6, 300):
+        pipeline = TwoRoutes()
+        timing = PipelineTiming(LayerCost(0.002, 0.001, 0.0), 1, 24, 0, 0, 0)
+        change_capacity(pipeline.scheduler, prompt_timing=timing, max_prompt_token_count=max_count)
+        for index in range(8):
+            pipeline.submit_request(f"long-{index}", prompt_length=4000, api_key_id=f"key-{index}")
+        batches = [batch for _ in range(20) for batch in pipeline.issue_microbatches()]
+        token_counts.append([len(b.token_ids) for b in batches if b.route is Route.PROMPT])
+    assert sum(token_counts[0][:-1]) > 1000
+    assert sum(token_counts[1][:-1]) < 300 <= sum(token_counts[1])

@@ -6,6 +6,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from layerpool.simulation.clock import InvariantError
 from layerpool.worker import cache_scrubber
 from layerpool.worker.runtime import WorkerRuntime
 from tests.simulation import machines, test_planned_moves
@@ -123,6 +124,16 @@ def test_changed_activations_are_computed_again(start_pool):
     assert measure_max_replay(pool, clients) < 40
     assert "handle_microbatch" not in vars(node)
     assert [pool.get_node(worker.name).memory_fault_count for worker in pool.workers] == [0, 0]
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="no worker repeats another's work")
+def test_wrong_result_of_a_processor_changes_no_token(start_pool):
+    """A malicious worker does the same: it computes its checksums from wrong values."""
+    pool = start_pool([14, 14])
+    clients = start_streams(pool)
+    find_owner(pool).node.layers[2]._true_checksum ^= 1
+    with mock.patch.object(InvariantChecker, "check_replicas"):
+        wait_for_streams(pool, clients)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -15,7 +15,7 @@ from layerpool.environment import get_time_s
 from layerpool.models.interface import BLOCK_TOKEN_COUNT
 from layerpool.models.synthetic import SyntheticConfig, create_backend, create_model
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import Assignment, CacheSegment, CacheUpdate
+from layerpool.protocol.messages import Assignment, CacheSegment, CacheUpdate, Microbatch
 from layerpool.protocol.plans import Holding, Plan, Stage
 from layerpool.security.authority import create_pool_authority
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES, WorkerLimits
@@ -162,6 +162,16 @@ async def test_blocks_that_await_their_trim_cause_no_eviction(worker):
     worker.runtime._memory.enforce_limit(get_time_s() + 60)
     assert worker.node.cache.is_trimming
     assert len(worker.node.cache.layers) == LAYER_COUNT
+
+
+async def test_queued_activations_displace_a_standby(worker):
+    worker.assign_caches(LAYER_COUNT)
+    worker.allocate_blocks(0, 2816)
+    stamp = Stamp(worker.endpoint.pool_id, 0, 2, "owner", 2)  # they wait for that epoch
+    for microbatch_id in range(0, 16, 2):
+        worker.node.handle_microbatch(Microbatch(stamp, microbatch_id, 1, [], []), bytes(2**23))
+    worker.runtime._memory.enforce_limit(get_time_s() + 60)
+    assert len(worker.node.cache.layers) == LAYER_COUNT - 1
 
 
 async def test_new_replica_waits_for_the_release_of_dropped_layers(worker):

@@ -273,6 +273,17 @@ async def test_catch_up_waits_for_the_former_owner_and_is_not_paced(pipeline):
     assert np.array_equal(read_entries(decode.cache, 1), create_entries(1, 0, 2000))
 
 
+async def test_another_worker_at_the_former_owners_address_ends_no_catch_up(pipeline):
+    decode, prompt, replica = pipeline.replicas.values()
+    prompt.address, connect = replica.address, mock.Mock(wraps=decode.endpoint.connect)
+    decode.endpoint.connect = connect
+    plans = (pipeline.plan, replace(pipeline.plan, epoch=2, prompt_stages=()))
+    pipeline.assign_layer(["replica"], plans[-1:], has_cache=False)
+    pipeline.assign_layer(["decode"], plans)
+    await wait_until(lambda: connect.call_count > 2 or decode.follower.get_catch_up_serial(0))
+    assert not decode.follower.get_catch_up_serial(0)
+
+
 async def test_a_new_prompt_owner_pulls_only_the_prompts_in_progress_at_once(pipeline):
     decode, prompt, replica = pipeline.replicas.values()
     await pipeline.start_replication(NAMES[:2])

@@ -16,7 +16,9 @@ from layerpool.planner.memory import count_pipeline_capacity
 from layerpool.planner.packing import count_max_tokens
 from layerpool.planner.pipeline import PipelinePlanner
 from layerpool.scheduler.scheduler import Scheduler
+from layerpool.settings import QUEUED_ACTIVATION_BYTES
 
+MAX_QUEUED_MEMORY_SHARE = 0.05  # a worker evicts standbys for it, unless that much is free
 PREEMPTION_DELAY_S = 6.0
 """A lower capacity preempts only after this time, in which layers can leave instead."""
 
@@ -67,6 +69,7 @@ class CapacityTracker:
             self._scheduler.capacity,
             admission_token_count=token_count,
             preemption_token_count=max(count for _, count in self._recent_counts),
+            max_prompt_token_count=self._count_queueable_tokens(healthy),
         )
         memory_bytes = [member.report.usable_memory_bytes for member in healthy.values()]
         if memory_bytes != self._memory_bytes:
@@ -80,6 +83,13 @@ class CapacityTracker:
             prompt_timing = timings[1] if routes.prompt else None
             capacity = replace(capacity, timing=timings[0], prompt_timing=prompt_timing)
         self._scheduler.set_capacity(capacity)
+
+    def _count_queueable_tokens(self, healthy: dict[str, Member]) -> int:
+        """Return the tokens whose activations each owner of the prompt route can hold."""
+        members = (healthy.get(stage.node) for stage in self._epochs.prompt_stages)
+        memory_bytes = min((m.report.usable_memory_bytes for m in members if m), default=0)
+        size_bytes = max(int(MAX_QUEUED_MEMORY_SHARE * memory_bytes), QUEUED_ACTIVATION_BYTES)
+        return size_bytes // self._manifest.activation_bytes
 
     def _count_protected_entries(self, token_count: int) -> float:
         if not (self._decision.fits or token_count):  # no preemption would let a stream continue

@@ -21,6 +21,7 @@ class Capacity:
     timing: PipelineTiming | None = None  # of the decode route; without it, nothing is issued
     prompt_timing: PipelineTiming | None = None
     prefix_pull_token_s: float = math.inf  # 0 if the prompt route's owners have all of the cache
+    max_prompt_token_count: float = math.inf  # in flight; all may queue at one slow stage
 
     @property
     def tokens_per_s(self) -> float:

@@ -69,6 +69,15 @@ class InFlightTable:
         batches = (batch for batch in self.batches.values() if batch.is_short >= is_short)
         return sum(batch.bottleneck_s for batch in batches if batch.sampled_token_ids is None)
 
+    def count_awaited_prompt_tokens(self, is_short: bool) -> int:
+        """Count the tokens of the chunks without a result, or of the short ones."""
+        return sum(
+            len(batch.token_ids)
+            for batch in self.batches.values()
+            if batch.route is Route.PROMPT and batch.is_short >= is_short
+            if batch.sampled_token_ids is None
+        )
+
     def get_bypass_s(self) -> float:
         """Return the `bottleneck_s` of the short chunks after the oldest awaited long one."""
         if (microbatch_id := self.get_oldest_awaited_id(Lane.PROMPT)) is None:

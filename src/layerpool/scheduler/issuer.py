@@ -168,11 +168,13 @@ class MicrobatchIssuer:
 
     def _create_prompt_microbatch(self, now_s: float, is_short: bool) -> IssuedMicrobatch | None:
         in_flight, policy = self._in_flight, self._prompt_policy
+        max_token_count = self._cache.capacity.max_prompt_token_count
         if (
             not self.has_prompt_route
             or self.is_prompt_route_revoked
             or policy.timing is None
             or not policy.is_chunk_due(now_s, in_flight.get_awaited_prompt_s(is_short), is_short)
+            or in_flight.count_awaited_prompt_tokens(is_short) >= max_token_count
             or (is_short and in_flight.get_bypass_s() > MAX_BYPASS_S)
             or self._table.queues.handovers.is_congested(now_s)
             or in_flight.is_route_congested(Route.PROMPT)

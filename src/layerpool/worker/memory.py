@@ -7,7 +7,7 @@ import logging
 
 from layerpool.models.checksums import ROW_CHECKSUM_BYTES
 from layerpool.protocol.epochs import get_owned_layers
-from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
+from layerpool.settings import QUEUED_ACTIVATION_BYTES, RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
 from layerpool.worker.host import Host
 from layerpool.worker.node import WorkerNode
@@ -187,8 +187,10 @@ class MemoryGuard:
         node, content = self._node, "weights" if keeps_cache else "cache"
         for layer in layers:
             is_held = layer in (node.layers if keeps_cache else node.caches.layers)
-            trimmable_bytes = sum(cache.trimmable_bytes for cache in node.caches)
-            if is_held and self._get_free_bytes() + trimmable_bytes < 0:
+            # These return without an eviction. Only an owned layer lets the queue shrink.
+            pending_bytes = sum(cache.trimmable_bytes for cache in node.caches)
+            pending_bytes += self._get_queued_bytes() if layer in node.owned_layers else 0
+            if is_held and self._get_free_bytes() + pending_bytes < 0:
                 message = "evicting the %s of layer %d to stay below %d bytes"
                 logger.warning(message, content, layer, self.limit_bytes)
                 node.evict_layer(layer, keeps_cache)
@@ -247,4 +249,7 @@ class MemoryGuard:
     def _get_used_bytes(self) -> int:
         layers = self._node.layers.keys() | self._loader.downloads.keys()
         weight_bytes = sum(self._layer_sizes[layer] for layer in layers)
-        return weight_bytes + self._node.caches.resident_bytes
+        return weight_bytes + self._node.caches.resident_bytes + self._get_queued_bytes()
+
+    def _get_queued_bytes(self) -> int:
+        return max(self._node.activation_bytes - QUEUED_ACTIVATION_BYTES, 0)

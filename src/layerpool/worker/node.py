@@ -139,6 +139,12 @@ class WorkerNode:
     def freed_sequence_count(self) -> int:
         return self._next_sequence_id - len(self._live_sequence_ids)
 
+    @property
+    def activation_bytes(self) -> int:
+        """Of the microbatches that are queued or running."""
+        arrays = [entry[1] for entry in self._queue.values()]
+        return sum(array.nbytes for array in arrays + [job.activations for job in self.jobs])
+
     def list_microbatches(self) -> list[Microbatch]:
         return [entry[0] for entry in self._queue.values()] + [job.microbatch for job in self.jobs]
 

@@ -1,5 +1,6 @@
 """Checkpoint variants that the importer accepts, and those that it refuses by name."""
 
+import itertools
 import json
 
 import msgspec
@@ -10,6 +11,7 @@ from layerpool.models.checksums import BlobChecksums
 from layerpool.models.directory import open_model
 from layerpool.models.files import ModelError
 from layerpool.models.llama import create_backend, import_checkpoint
+from layerpool.models.llama.safetensors_checkpoint import SafetensorsCheckpoint
 from layerpool.models.llama.settings import create_config, parse_settings
 from tests.models.llama.checkpoints import (
     DEFAULT_SETTINGS,
@@ -188,6 +190,23 @@ def test_truncated_or_missing_file_is_refused(tmp_path, checkpoint_path, file_na
     assert_refused(checkpoint_path, tmp_path, file_name)
     path.unlink()
     assert_refused(checkpoint_path, tmp_path, file_name)
+
+
+def test_bit_that_flips_during_a_conversion_fails_the_import(
+    tmp_path, checkpoint_path, monkeypatch
+):
+    read_rows, call_indexes = SafetensorsCheckpoint.read_rows, itertools.count()
+
+    def read_changed_rows(*arguments):
+        rows = read_rows(*arguments)
+        rows[0, 0] ^= next(call_indexes) == 3
+        return rows
+
+    monkeypatch.setattr(SafetensorsCheckpoint, "read_rows", read_changed_rows)
+    with pytest.raises(ModelError, match="two conversions of layer 0"):
+        import_checkpoint(str(checkpoint_path), tmp_path / "model")
+    monkeypatch.undo()
+    import_checkpoint(str(checkpoint_path), tmp_path / "model")
 
 
 def test_existing_model_is_not_overwritten(tmp_path, checkpoint_path):

@@ -24,6 +24,13 @@ NAME = "example/tiny"
 OLD_COMMIT, NEW_COMMIT = "1" * 40, "2" * 40
 
 
+def describe_file(path):
+    content = path.read_bytes()
+    large_file = {"size": len(content), "sha256": hashlib.sha256(content).hexdigest()}
+    extra = {} if path.suffix == ".json" else {"lfs": large_file | {"pointerSize": 134}}
+    return {"rfilename": path.name, "size": len(content)} | extra
+
+
 class HubHandler(BaseHTTPRequestHandler):
     """Serves `server.directory/COMMIT`. The branch moves to NEW_COMMIT after its first use."""
 
@@ -37,7 +44,7 @@ class HubHandler(BaseHTTPRequestHandler):
             commit, self.server.branch_commit = self.server.branch_commit, NEW_COMMIT
         directory = self.server.directory / commit
         if is_listing:
-            files = [{"rfilename": p.name, "size": p.stat().st_size} for p in directory.iterdir()]
+            files = list(map(describe_file, directory.iterdir()))
             listing = {"id": NAME, "sha": commit, "siblings": files}
             return self.send_content(200, json.dumps(listing).encode())
         content = (directory / parts[-1]).read_bytes()
@@ -113,6 +120,19 @@ def test_import_takes_every_file_from_one_commit_and_repeats_offline(hub, tmp_pa
         manifest = read_manifest(tmp_path / directory_name)
         assert (manifest.name, manifest.revision) == (NAME, commit)
         assert manifest.digest == expected_digests[commit]
+
+
+@pytest.mark.multiprocess
+def test_flipped_bit_in_a_downloaded_file_fails_the_import(hub, tmp_path):
+    source = f"{NAME}@{OLD_COMMIT}"
+    assert run_command(hub, "import", source, "first")[0] == 0
+    (path,) = (path.resolve() for path in (tmp_path / "cache").rglob("model.safetensors"))
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    exit_code, output = run_command(hub, "import", source, "second")
+    assert exit_code == 1 and "has the SHA-256" in " ".join(output.split())
+    path.unlink()
+    assert run_command(hub, "import", source, "second")[0] == 0
 
 
 @pytest.mark.multiprocess

@@ -255,14 +255,25 @@ def _write_layers(
     """Convert each layer, and write its file to `layers_directory`.
 
     A failure removes the directory, unless it existed, and so leaves no full disk behind.
+
+    Each layer is converted twice, since its digest would certify a fault of this machine.
     """
-    converter, layers = LayerConverter(checkpoint, config, kernels), []
+    converter, second_converter = (LayerConverter(checkpoint, config, kernels) for _ in range(2))
+    layers = []
     with contextlib.ExitStack() as cleanup, _report_progress(count_model_bytes(config)) as advance:
         if not layers_directory.exists():
             cleanup.callback(shutil.rmtree, layers_directory, ignore_errors=True)
         for index in range(config.layer_count):
             chunks = map(advance, converter.convert_layer(index))
             layers.append(write_layer_blob(layers_directory, chunks))
+            if hash_layer_blob(second_converter.convert_layer(index)) != layers[-1]:
+                get_layer_path(layers_directory, layers[-1]).unlink()
+                raise ModelError(
+                    f"two conversions of layer {index} of {checkpoint.repository.source} differ; "
+                    "if its files have not changed meanwhile, test this machine's memory"
+                )
+        for file_name in checkpoint.weight_file_names:  # last, to cover a change while it was read
+            checkpoint.repository.verify_file(file_name)
         cleanup.pop_all()
     return tuple(layers)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import hashlib
 import json
 import logging
 import re
@@ -33,6 +34,20 @@ class Repository(ABC):
 
     def count_download_bytes(self, file_names: Iterable[str]) -> int:
         return 0
+
+    def verify_file(self, file_name: str) -> None:
+        """Raise `ModelError` if the file differs from the digest that its source has published."""
+        if expected := self._get_sha256(file_name):
+            path = self.fetch_file(file_name)
+            with report_file_errors(f"cannot read {path}"), path.open("rb") as file:
+                if (actual := hashlib.file_digest(file, "sha256").hexdigest()) != expected:
+                    raise ModelError(
+                        f"{path.resolve()} has the SHA-256 {actual}, but {self.source} lists "
+                        f"{expected} for {file_name}; delete that file, and import again"
+                    )
+
+    def _get_sha256(self, file_name: str) -> str | None:
+        return None
 
     def describe_absence(self, description: str) -> str:
         return f"checkpoint {self.source} has no {description}"
@@ -84,6 +99,7 @@ class HubRepository(Repository):
         self.source = source
         self.name, _, revision = source.partition("@")
         self._file_sizes: dict[str, int] = {}
+        self._digests: dict[str, str] = {}  # the Hub lists those of large files
         self._listing_error = ""
         self.revision = find_cached_revision(source) or ""
         with self.report_errors("finding it"):
@@ -96,6 +112,7 @@ class HubRepository(Repository):
                 )
                 files = listing.siblings or ()
                 self._file_sizes = {file.rfilename: file.size or 0 for file in files}
+                self._digests = {file.rfilename: file.lfs.sha256 for file in files if file.lfs}
             except Exception as error:
                 if not self.revision:
                     raise
@@ -118,6 +135,9 @@ class HubRepository(Repository):
     def count_download_bytes(self, file_names: Iterable[str]) -> int:
         missing_names = (name for name in file_names if self._find_cached_file(name) is None)
         return sum(self._file_sizes.get(name, 0) for name in missing_names)
+
+    def _get_sha256(self, file_name: str) -> str | None:
+        return self._digests.get(file_name)
 
     def describe_absence(self, description: str) -> str:
         if not self._listing_error:

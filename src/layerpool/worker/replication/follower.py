@@ -9,10 +9,11 @@ A standby that the leader names as a source writes nothing, and so only answers 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections import defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -32,7 +33,7 @@ from layerpool.protocol.routes import Route, get_route_stage, get_route_stages
 from layerpool.protocol.status import Transfer
 from layerpool.settings import Address
 from layerpool.transport.chunks import BUSY_RETRY_DELAY_S, MAX_IN_FLIGHT, ChunkClient
-from layerpool.transport.connection import CONNECTION_ERRORS, Connection
+from layerpool.transport.connection import CONNECTION_ERRORS, Connection, PeerRefusedError
 from layerpool.transport.endpoint import Endpoint
 from layerpool.transport.frames import Buffer, ProtocolError
 from layerpool.transport.link import Priority
@@ -359,12 +360,20 @@ class CacheFollower:
                 source.interrupted_layers.add(layer)
                 source.needs_request.set()
 
+    @contextlib.asynccontextmanager
+    async def _connect_source(self, source: Source, address: Address) -> AsyncIterator[Connection]:
+        """What another worker at that address lacks must not count as the end of a catch-up."""
+        async with self._endpoint.connect(address, "cache", "worker") as connection:
+            if connection.peer.name != source.name:
+                raise PeerRefusedError(f"{connection.peer.name!r} answers at {address}")
+            yield connection
+
     async def _follow_source(self, source: Source) -> None:
         while assignment := self._node.assignment:
             try:
                 if (address := assignment.addresses.get(source.name)) is None:
                     raise ConnectionError("the leader has no address for it")
-                async with self._endpoint.connect(address, "cache", "worker") as connection:
+                async with self._connect_source(source, address) as connection:
                     await run_concurrently(
                         self._send_requests(source, connection),
                         self._receive_updates(source, connection),
@@ -578,7 +587,7 @@ class CacheFollower:
         """
         while True:
             await self._wait_for_backlog(source)
-            async with self._endpoint.connect(address, "cache", "worker") as connection:
+            async with self._connect_source(source, address) as connection:
                 client = ChunkClient(connection, self._endpoint.link)
                 await run_concurrently(
                     self._wait_until_idle(source),
