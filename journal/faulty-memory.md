@@ -85,9 +85,9 @@ An older synthetic manifest has its first layer derived and hashed, which verifi
 **Failure.** The first version also derived a synthetic model's context length, so workers exited under `--max-context-tokens`. A pool sets that
 field itself, and only the file's `checksum` covers it now.
 
-## Not done
+## Since then
 
-Cache entries have no checksum. Attention reads all of them for each token, so the same design would work, but each entry, push and pull would change its format.
+[cache-checksums.md](cache-checksums.md) covers the cache and activations, and replaces the plain sum of this entry by a weighted one.
 
 ## Other costs
 

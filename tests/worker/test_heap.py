@@ -10,7 +10,7 @@ from layerpool.worker.memory import MemoryGuard
 
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="needs glibc")
 def test_freed_buffers_between_live_ones_are_returned_far_below_the_allowance():
-    node = mock.Mock(layers={}, caches=mock.Mock(resident_bytes=0))
+    node = mock.Mock(layers={}, activation_bytes=0, caches=mock.Mock(resident_bytes=0))
     guard = MemoryGuard(node, mock.Mock(downloads={}), [], mock.Mock())
     buffers = [b"x" * (60_000 + index) for index in range(1000)]
     live_buffers = buffers[::20]
@@ -22,7 +22,7 @@ def test_freed_buffers_between_live_ones_are_returned_far_below_the_allowance():
 
 
 def test_heap_is_trimmed_at_every_check_near_the_allowance():
-    node = mock.Mock(layers={}, caches=mock.Mock(resident_bytes=0))
+    node = mock.Mock(layers={}, activation_bytes=0, caches=mock.Mock(resident_bytes=0))
     guard = MemoryGuard(node, mock.Mock(downloads={}), [], mock.Mock())
     with mock.patch("layerpool.worker.memory.trim_heap") as trim_heap:
         guard.limit_runtime_memory(0.5, resident_bytes=100_000_000)

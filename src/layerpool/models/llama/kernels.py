@@ -127,7 +127,7 @@ class Kernels:
         self._library = load_library()
         self._lock = threading.RLock()  # a `YieldCallback` may call kernels
         self._call_depth = 0
-        self._requested_workspace_bytes = sys.maxsize
+        self._workspace_bytes = self._requested_workspace_bytes = sys.maxsize
         self._create_context()
         self._functions = self._library.get_instruction_set(self._context)
 
