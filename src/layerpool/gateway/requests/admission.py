@@ -130,6 +130,8 @@ class Admissions:
             refusal = (await self._backend.ledger.call_ledger(admit)).refusal
             if refusal and refusal.code == "store_unavailable":
                 raise StoreUnavailableError(f"the request cannot be saved: {refusal.message}")
+            if refusal and refusal.code == "request_too_large":  # found only at its commit
+                raise convert_failure(refusal)
             self._registry.check_model()
         except BaseException:  # the ledger may have stored it, but no client will get its id
             for generation in generations:
