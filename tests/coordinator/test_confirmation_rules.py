@@ -1,6 +1,7 @@
 """Which nodes confirm a store, and what a store that is not current refuses."""
 
 import asyncio
+import os
 import shutil
 import signal
 
@@ -187,4 +188,31 @@ def test_worker_that_has_confirmed_an_image_does_not_stop_the_current_store(pool
         lambda: "'w1' connected" in pool.read_log("c0") or "PeerRefusedError" in pool.read_log("w1")
     )
     assert OUTDATED_TEXT not in pool.read_log("c0")
+    pool.check_service()
+
+
+def test_worker_with_a_new_token_confirms_a_restarted_coordinator(pool):
+    pool.create_pool("w0")
+    token = pool.run_local_command(0, "token", "create")
+    pool.kill_nodes("c0", "w0")
+    pool.start_copy(0)
+    pool.start_witness("w0", "--join", token)
+    pool.check_service()
+
+
+def test_remedy_for_a_lost_wal_is_complete(pool):
+    pool.create_pool("w0")
+    wal_path = pool.directory / "c0" / f"{SQLITE_FILE_NAME}-wal"
+    size_bytes = wal_path.stat().st_size
+    pool.create_key("lost")
+    pool.kill_nodes("c0")
+    os.truncate(wal_path, size_bytes)
+    pool.start_coordinator(0, pool.model_path)
+    pool.processes["c0"].wait(60)
+    pool.kill_nodes("c0")
+    assert "run `layerpool confirm --replace`" in pool.read_log("c0")
+    (pool.directory / "c0" / f"{SQLITE_FILE_NAME}-revision").unlink()
+    pool.start_copy(0)
+    pool.wait_for_refusal(OUTDATED_TEXT)
+    pool.run_local_command(0, "confirm", "--replace")
     pool.check_service()

@@ -30,7 +30,7 @@ class InterleavedStore:
 
     def __init__(self, store):
         self.after_read = None
-        self.commit = store.commit
+        self.commit, self.get_prefix = store.commit, store.get_prefix
         self._store = store
 
     async def get(self, key):
@@ -149,3 +149,22 @@ async def test_first_start_waits_for_a_slow_first_synchronization(tmp_path, monk
     )
     async with LocalNode(tmp_path).open_node() as node:
         assert node.guard.is_current
+
+
+async def test_worker_that_missed_a_crash_loop_confirms_the_store(store, tmp_path, monkeypatch):
+    """A generation of an old timeline that the store never reached stays missing."""
+    monkeypatch.setattr("layerpool.coordinator.storage.store_history.MAX_TIMELINE_COUNT", 3)
+    generations = []
+    for _ in range(10):
+        guard = create_guard(store, tmp_path, has_peers=True)
+        guard.record_change()
+        await guard._synchronize_state()
+        generations.append((await read_history(store))[0].generation)
+    assert len((await read_history(store))[0].timelines) == 3
+    report_generation(guard, generations[0])
+    await guard._synchronize_state()
+    assert guard.is_current and guard.sign_successor(generations[0])
+    timeline_id = generations[1].timeline_id
+    report_generation(guard, Generation(0, 3, timeline_id, (3, timeline_id)))
+    await guard._synchronize_state()
+    assert guard.state is StoreState.OUTDATED

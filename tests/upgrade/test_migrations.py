@@ -11,7 +11,8 @@ import msgspec
 import pytest
 
 import layerpool
-from layerpool.coordinator.storage.policy import POLICY_KEY, PoolPolicy
+from layerpool.coordinator.storage.policy import POLICY_KEY, PoolPolicy, create_initial_tokens
+from layerpool.coordinator.storage.store_history import StoreHistory, read_history
 from layerpool.errors import LayerpoolError
 from layerpool.migrations.runner import (
     LEASE_PREFIX,
@@ -154,3 +155,21 @@ def test_only_migrations_name_a_release():
     paths = [path for path in package.rglob("*.py") if pattern.search(path.read_text())]
     names = {path.relative_to(package).parts[0] for path in paths}
     assert names - {"__init__.py"} == {"migrations"}  # that file has `__version__`
+
+
+async def test_restore_by_an_earlier_release_replaces_the_first_conversion(tmp_path):
+    """A copy from before the upgrade does not, and neither replaces a pool of era 0."""
+
+    async def convert_store(name, restore_ids):
+        policy = msgspec.to_builtins(PoolPolicy("model", "digest", create_initial_tokens()))
+        async with SqliteStore(tmp_path / name) as store:
+            await store.commit({POLICY_KEY: msgspec.json.encode(policy | restore_ids)})
+            await migrate_store(store, TOKENIZER_DIGEST)
+            return (await read_history(store))[0].raise_generation(name)
+
+    first = await convert_store("first", {"restore_ids": ["a"]})
+    restored = await convert_store("restored", {"restore_ids": ["a", "b"]})
+    assert restored.has_generation(first.generation)
+    for index, fields in enumerate([{"restore_ids": ["a"]}, {}]):
+        assert not (await convert_store(f"image-{index}", fields)).has_generation(first.generation)
+    assert not restored.has_generation(StoreHistory().raise_generation("era 0").generation)

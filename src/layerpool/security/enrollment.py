@@ -12,6 +12,8 @@ from enum import Enum, auto
 from pathlib import Path
 from typing import TypeVar
 
+import msgspec
+
 from layerpool.errors import LayerpoolError
 from layerpool.security import certificates
 from layerpool.security.authority import get_token_id
@@ -22,6 +24,7 @@ from layerpool.security.credentials import (
     create_tls_context,
     write_credentials,
 )
+from layerpool.security.interface import PeerIdentity
 from layerpool.security.rpc import (
     CoordinatorUnavailableError,
     Request,
@@ -59,6 +62,7 @@ class EnrollWorker(Request):
     secret: bytes
     public_key_pem: str
     is_name_flexible: bool = False  # if the name is taken, the coordinator adds a suffix
+    stored_identity: PeerIdentity | None = None  # that the worker keeps after a refusal
 
 
 class RenewCertificate(Request):
@@ -160,6 +164,8 @@ async def load_or_enroll(
     request = EnrollWorker(
         name or default_name, token.token_id, token.secret, public_key_pem, name is None
     )
+    if stored and clone_evidence is not CloneEvidence.NAME_CONFLICT:
+        request = msgspec.structs.replace(request, stored_identity=stored.identity)
     try:
         certificate_pem, authority_pem = await call_with_token(
             token, lambda: coordinator_addresses, request, str

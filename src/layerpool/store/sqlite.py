@@ -527,8 +527,9 @@ def _check_acknowledged_revision(connection: sqlite3.Connection, path: Path) -> 
     if revision < expected_revision:
         raise sqlite3.DatabaseError(
             f"it has lost commits {revision + 1} to {expected_revision}, because its WAL is "
-            f"damaged or missing; {RESTORE_REMEDY}; or, to continue without those commits, which "
-            f"may include revocations, delete *.sqlite{REVISION_FILE_SUFFIX} in the data directory"
+            f"damaged or missing; {RESTORE_REMEDY}; or, to continue without those commits, "
+            f"delete *.sqlite{REVISION_FILE_SUFFIX} in the data directory, start the coordinator, "
+            "and run `layerpool confirm --replace`"
         )
 
 

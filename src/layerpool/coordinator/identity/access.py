@@ -174,7 +174,14 @@ class AccessService:
         return self._authority.nodes.certificate_pem
 
     async def _enroll_worker(self, request: EnrollWorker, peer: object) -> str:
-        identity, policy = await self._authorize_enrollment(request, "worker")
+        try:
+            identity, policy = await self._authorize_enrollment(request, "worker")
+        except StoreUnavailableError as error:
+            stored = request.stored_identity
+            if stored and self._guard.is_refusing and not self._policies.is_revoked(stored):
+                # Only a worker that stops retrying connects, and so can confirm the store.
+                raise LayerpoolError(f"{error}; the next start enrolls again") from error
+            raise
         if identity.name in policy.coordinators and not request.is_name_flexible:
             raise LayerpoolError(f"{identity.name} is a coordinator's name; pass another --name")
         workers = await load_workers(self._store, request.name)

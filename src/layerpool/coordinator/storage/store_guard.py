@@ -21,13 +21,19 @@ import msgspec
 
 from layerpool.coordinator.state import StoreKind
 from layerpool.coordinator.storage.policy import PolicyCache
+from layerpool.coordinator.storage.revocations import (
+    Revocations,
+    apply_revocations,
+    read_revocations,
+)
 from layerpool.coordinator.storage.store_history import (
-    HISTORY_KEY,
     Generation,
     StoreHistory,
+    add_archived_timelines,
     read_history,
     sign_generation,
     verify_generation,
+    write_history,
 )
 from layerpool.desktop.generation_file import GenerationFile
 from layerpool.errors import LayerpoolError
@@ -101,6 +107,7 @@ class StoreGuard:
         self._timeline_id = secrets.token_hex(8)
         self._history: StoreHistory | None = None  # as last read
         self._unverified_generations: set[Generation] = set()
+        self._adopted_revocations: set[Revocations] = set()
         self._reporters: dict[str, bool] = {}  # by name: whether it had a generation
         self._reported_token_ids: dict[str, tuple[str, ...]] = {}  # the revoked ones, by worker
         self._objection_deadline_s = time.monotonic() + OBJECTION_TIME_S
@@ -196,7 +203,7 @@ class StoreGuard:
             self._reported_token_ids[name] = generation.revoked_token_ids
         if can_confirm:
             self._reporters[name] = generation is not None
-        if generation and not (self._history and self._history.has_generation(generation)):
+        if generation and not self._is_verified(generation):
             self._unverified_generations.add(generation)
         if not self.is_current:
             self._has_work.set()
@@ -226,9 +233,7 @@ class StoreGuard:
         history = self._history
         if history is None or self.state is not StoreState.CURRENT:
             return None
-        if generation == history.generation or (
-            generation and not history.has_generation(generation)
-        ):
+        if generation == history.generation or (generation and not self._is_verified(generation)):
             return None
         return sign_generation(history.generation, self._key)
 
@@ -250,7 +255,7 @@ class StoreGuard:
     async def _start_era(self) -> None:
         while True:
             history, revision = await read_history(self._store)
-            if await self._write_history(history.start_era(time.time()), revision):
+            if await write_history(self._store, history.start_era(time.time()), history, revision):
                 logger.warning("an operator has made this store replace all other copies")
                 return
 
@@ -264,38 +269,72 @@ class StoreGuard:
         # A peer may have raised the generation, so only a read that follows a report can refute it.
         generations, change_count = set(self._unverified_generations), self._change_count
         reporters = dict(self._reporters)
-        history, revision = await read_history(self._store)
+        stored, revision = await read_history(self._store)
         own_generation = verify_generation(self._file.content if self._file else b"", self._key)
-        witnessed = filter(None, [*generations, own_generation])
+        witnessed = [*filter(None, [*generations, own_generation])]
+        history = await add_archived_timelines(self._store, stored, witnessed)
         missing = [item for item in witnessed if not history.has_generation(item)]
-        if missing or history.missing_generation:
-            self._set_state(StoreState.OUTDATED, history)
-            highest = max(filter(None, [*missing, history.missing_generation]))
-            if highest != history.missing_generation:  # for its peers, and for its next start
-                history = msgspec.structs.replace(history, missing_generation=highest)
-                if not await self._write_history(history, revision):
-                    return False
-            state = StoreState.OUTDATED
-        elif await self._check_confirmation(reporters):
-            if self._is_raise_due(history):
-                history = history.raise_generation(
-                    self._timeline_id,
-                    change_count > self._raised_change_count,
-                    self._list_revoked_token_ids(),
-                )
-                if not await self._write_history(history, revision):
-                    return False
-                self._raised_change_count = change_count
-            state = StoreState.CURRENT
-        else:
-            state = StoreState.UNCONFIRMED
+        if highest := max(filter(None, [*missing, history.missing_generation]), default=None):
+            self._set_state(StoreState.OUTDATED, stored)
+            # For its peers, and for its next start.
+            history = msgspec.structs.replace(history, missing_generation=highest)
+        history = await self._adopt_revocations(history, witnessed)
+        state, is_raised = StoreState.OUTDATED, False
+        if not highest:
+            is_confirmed = await self._check_confirmation(reporters)
+            state = StoreState.CURRENT if is_confirmed else StoreState.UNCONFIRMED
+        if state is StoreState.CURRENT and (is_raised := self._is_raise_due(history)):
+            history = await self._raise_generation(history, change_count)
+        if history != stored and not await write_history(self._store, history, stored, revision):
+            return False
+        if is_raised:
+            self._raised_change_count = change_count
         self._unverified_generations -= generations
+        self._adopted_revocations.update(
+            item.revocations
+            for item in witnessed
+            if not history.revocations.includes_all(item.revocations)
+        )
         if state is not self.state and state is StoreState.CURRENT and self._unverified_generations:
             return False
         self._set_state(state, history)
         if self._file and state is StoreState.CURRENT and history.generation != own_generation:
             self._file.save_content(sign_generation(history.generation, self._key))
         return True
+
+    async def _adopt_revocations(
+        self, history: StoreHistory, generations: list[Generation]
+    ) -> StoreHistory:
+        """Apply those of `generations`, also to an outdated store, which an operator may keep."""
+        known = history.revocations
+        for generation in sorted(generations, reverse=True):
+            if not self._has_revocations(known, generation):
+                await apply_revocations(self._store, self._policies, generation.revocations, known)
+                known = generation.revocations.merge_later(known)
+                known = known.merge_later(await read_revocations(self._store, self._policies))
+        return msgspec.structs.replace(history, revocations=known)
+
+    def _has_revocations(self, known: Revocations, generation: Generation) -> bool:
+        """`known` can lack adopted keys, because their number is limited."""
+        revocations = generation.revocations
+        return known.includes_all(revocations) or revocations in self._adopted_revocations
+
+    def _is_verified(self, generation: Generation) -> bool:
+        """Return whether the last read shows that the store has all that `generation` tells of."""
+        history = self._history
+        return (
+            history is not None
+            and history.has_generation(generation)
+            and self._has_revocations(history.revocations, generation)
+        )
+
+    async def _raise_generation(self, history: StoreHistory, change_count: int) -> StoreHistory:
+        revocations = history.revocations.merge_later(
+            await read_revocations(self._store, self._policies)
+        )
+        return msgspec.structs.replace(history, revocations=revocations).raise_generation(
+            self._timeline_id, change_count > self._raised_change_count
+        )
 
     async def _check_confirmation(self, reporters: dict[str, bool]) -> bool:
         """Return whether the store is confirmed. It has the generations of `reporters`."""
@@ -312,12 +351,6 @@ class StoreGuard:
         self._is_confirmed = self._has_peers() or not names or is_witnessed
         return self._is_confirmed
 
-    def _list_revoked_token_ids(self) -> list[str]:
-        tokens = self._policies.current.tokens if self._policies.current else []
-        return [
-            token.token_id for token in tokens if token.is_revoked and token.role == "coordinator"
-        ]
-
     def _is_raise_due(self, history: StoreHistory) -> bool:
         if self._timeline_id not in history.timelines:  # at a start, and in a new era
             return True
@@ -325,10 +358,6 @@ class StoreGuard:
             return True
         has_changes = self._change_count > self._raised_change_count
         return has_changes and time.monotonic() >= self._next_raise_s
-
-    async def _write_history(self, history: StoreHistory, revision: int) -> bool:
-        puts = {HISTORY_KEY: msgspec.json.encode(history)}
-        return await self._store.commit(puts, (), {HISTORY_KEY: revision}) is not None
 
     def _set_state(self, state: StoreState, history: StoreHistory) -> None:
         is_starting = state is StoreState.UNCONFIRMED and time.monotonic() < self._start_deadline_s
