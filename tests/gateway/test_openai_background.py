@@ -8,6 +8,7 @@ import pytest
 
 from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 from tests.conftest import TINY_MODEL
+from tests.desktop.test_pool_limits import set_pool_limits
 from tests.gateway.test_third_party_clients import run_node_script
 from tests.pool.test_context_limit import MAX_TOKEN_COUNT, wait_for_limit
 
@@ -60,11 +61,12 @@ def read_response(pool, responses, response_id, mode):
 
 
 @pytest.mark.parametrize("stall_timeout_s", [600])
-def test_failed_response(pool, responses):
-    """The output outgrows the cache of the only worker."""
+def test_failed_response(pool, responses, tmp_path):
+    """The output outgrows the cache of the only worker, whose cap is not temporary."""
     manifest = pool.model.manifest
     cache_bytes = TINY_MODEL.layer_count * MAX_TOKEN_COUNT * manifest.cache_bytes_per_token
-    pool.limit_memory("desk-0", RUNTIME_ALLOWANCE_BYTES + manifest.weight_bytes + cache_bytes)
+    memory_gb = (RUNTIME_ALLOWANCE_BYTES + manifest.weight_bytes + cache_bytes) / 1e9
+    set_pool_limits(pool, tmp_path / "limits.toml", f"memory_gb = {memory_gb}")
     wait_for_limit(pool, MAX_TOKEN_COUNT)
     events = []
     with pytest.raises(openai.APIError, match="the pool's memory holds") as raised:
