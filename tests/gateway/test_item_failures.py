@@ -117,12 +117,14 @@ async def test_ledger_reloads_after_an_error_in_a_report(gateway, client, monkey
 
     gateway.ledger_host.expects_errors, apply_report = True, RequestLedger.apply_report
     stream = await client.open_stream(gateway, max_tokens=300)
+    failed_service = gateway.ledger_host.service
     monkeypatch.setattr(RequestLedger, "apply_report", corrupt_state)
     gateway.backend.token_limit, gateway.backend.tokens_per_step = 300, 50
     async with asyncio.timeout(30):
         assert join_text((await read_events(stream))[:-1]) == get_expected_text(1, 300)
     await client.wait_for_usage(gateway, 1, 3, 300)
     assert "the cause" in caplog.text
+    assert gateway.ledger_host.service is not failed_service
 
 
 async def test_error_in_a_resume_ends_that_stream(start_gateway, client, monkeypatch):
