@@ -10,7 +10,9 @@ from layerpool.simulation.sweep.random_pools import draw_scenario
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.reports.ceiling import Ceiling
+from layerpool.testbed.reports.report import collect_measurements
 from layerpool.testbed.scenario import (
+    Event,
     LengthDistribution,
     LoadTable,
     ModelTable,
@@ -19,6 +21,7 @@ from layerpool.testbed.scenario import (
     PoolTable,
     Scenario,
 )
+from tests.known_issues import expect_failure
 
 # Each token has the cost and the bytes of eight tokens of a 70B model, so few streams suffice.
 MODEL = ModelTable(
@@ -86,3 +89,25 @@ def test_throughput_returns_if_the_throttled_node_has_the_only_cache():
     result = measure_slowdown(scenario, "a", standby_mode="off")
     if result.recovery_s > cases.MAX_RECOVERY_S:
         raise RecoveryTimeoutError(result)
+
+
+def measure_longest_pause_s(memory_gb, event, seed):
+    """Without an event, these pools have pauses below 2 s."""
+    nodes = tuple(Node(f"d{index}", memory_gb, 1 - 0.08 * index) for index in range(6))
+    scenario = replace(create_scenario(nodes), events=(event,), seed=seed)
+    with start_run(scenario, ONE_MACHINE, PoolOptions(), RunOptions()) as run:
+        run.advance_to(40)
+        measurements = collect_measurements(list(run.load.iterate_records(run.start_s)), 40)
+    return measurements.select_gaps(0, 40).max()
+
+
+@expect_failure("the slow ports delay the activations")
+def test_ports_that_slow_down_pause_no_stream():
+    event = Event(5, "limit_link", ("d0", "d1", "d2"), link_mbit_s=100)
+    assert measure_longest_pause_s(24, event, seed=1) <= cases.MAX_RENDER_PAUSE_S
+
+
+@expect_failure("the layers do not leave that worker in time")
+def test_halved_memory_limit_pauses_no_stream():
+    event = Event(5, "limit_memory", "d0", memory_gb=10)
+    assert measure_longest_pause_s(20, event, seed=3) <= cases.MAX_RENDER_PAUSE_S
