@@ -54,6 +54,11 @@ class Environment:
     def get_process_time_s(self) -> float:
         return time.process_time()
 
+    def time_search_step(self, run_step: Callable[[], None], cell_count: int) -> float:
+        start_s = time.perf_counter()
+        run_step()
+        return time.perf_counter() - start_s
+
     def get_random(self) -> random.Random:
         return self._generator
 
@@ -96,6 +101,14 @@ def get_thread_time_s() -> float:
 def get_process_time_s() -> float:
     """Return the CPU time of all threads."""
     return ENVIRONMENT.get().get_process_time_s()
+
+
+def time_search_step(run_step: Callable[[], None], cell_count: int) -> float:
+    """Run a step of the planner's search, and return its duration.
+
+    A simulation derives the duration from `cell_count`, the pipeline's nodes times its layers.
+    """
+    return ENVIRONMENT.get().time_search_step(run_step, cell_count)
 
 
 def get_random() -> random.Random:

@@ -21,6 +21,13 @@ def measure_shares(monkeypatch):
         clock.now_s += duration_s
         clock.thread_s += duration_s
 
+    def time_step(run_step, cell_count):
+        start_s = clock.now_s
+        run_step()
+        return clock.now_s - start_s
+
+    monkeypatch.setattr(search_budget, "time_search_step", time_step)
+
     def run_ticks(recovering_flags, step_s, utilization, tick_delay_s=0.0, duration_s=DURATION_S):
         """Return each pipeline's share of the time. Other work takes `utilization` of it."""
         budget = SearchBudget()

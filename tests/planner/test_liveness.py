@@ -15,7 +15,7 @@ from tests.planner.exhaustive import can_pack_exhaustively
 from tests.planner.pools import COPY_LINK_SHARE, TICK_S, WEIGHT_BYTES, Pool
 
 QUICK_SEED_COUNT = 12
-REGRESSION_SEEDS = (48, 150, 210, 336, 452, 862, 1321, 72615, 501120)
+REGRESSION_SEEDS = (48, 150, 210, 336, 452, 862, 1321, 72615, 501120, 801529)
 FIRST_UNEVEN_SEED = 1000  # from which on layer sizes vary, and nodes are excluded and return
 QUICK_UNEVEN_SEEDS = range(FIRST_UNEVEN_SEED, FIRST_UNEVEN_SEED + 4)
 STREAM_DURATION_S = 10.0  # in which all streams end while no request is admitted
@@ -229,7 +229,7 @@ def test_recoveries_and_drains_end(seed):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/planner-liveness.md")
-@pytest.mark.parametrize("seed", [801529, 802557])
+@pytest.mark.parametrize("seed", [802557])
 def test_drain_ends_in_the_known_failing_pools(seed):
     test_recoveries_and_drains_end(seed)
 

@@ -9,6 +9,7 @@ import numpy as np
 from layerpool.planner.holdings import Claim, claim_plan, claim_replicas, fit_claims, rank_moves
 from layerpool.planner.interface import Holdings, Routes
 from layerpool.planner.objectives import create_step_scorer
+from layerpool.planner.starts import apply_ready_moves
 from layerpool.planner.target import Mode, Target
 from layerpool.planner.waits import awaits_copies, find_copy_sources
 
@@ -29,6 +30,10 @@ def select_cutover(target: Target, step: Routes) -> Routes:
         )
         return snapshot.is_ready(owners) and snapshot.count_capacity(owners) >= count
 
+    if target.saves_cache:  # each move counts, at any score
+        routes = _select_ready_part(target)
+        if routes != running and can_cut_over(routes):
+            return routes
     if is_evacuating and can_cut_over(target.routes) and not target.is_outdated:
         return target.routes  # the target frees every leaving node, whatever its score
     scorer = create_step_scorer(target)
@@ -41,6 +46,17 @@ def select_cutover(target: Target, step: Routes) -> Routes:
         if is_candidate and scorer.score_routes(routes) > running_score + margin:
             return routes
     return Routes()
+
+
+def _select_ready_part(target: Target) -> Routes:
+    """Return the running plan with the moves of `target` that need no further transfer."""
+    snapshot = target.snapshot
+    if snapshot.is_ready(target.plan):
+        return target.routes
+    plan = apply_ready_moves(snapshot, target.plan)
+    if snapshot.standby_mode != "warm":  # only then may the routes differ
+        plan[1] = plan[0]
+    return snapshot.model.decode_plan(plan, bool(snapshot.view.prompt_stages))
 
 
 def _get_step_gain(target: Target, step: Routes) -> float:
@@ -95,7 +111,7 @@ def select_holdings(target: Target, cutover: Routes, is_searching: bool) -> Hold
         is_urgent = target.is_urgent() or target.predict_gain() > parameters.urgent_copy_gain
         claim = claim_plan(snapshot, target_plan, is_urgent, is_required=False)
         claim = replace(claim, ranks=rank_moves(snapshot, target_plan))
-        if target.is_move_overdue():
+        if target.is_move_overdue() or target.saves_cache:
             used_count = min(view.demand.used_token_count, snapshot.token_count)
             min_capacity = max(snapshot.min_capacity, used_count, model.manifest.min_context_tokens)
             claim = replace(claim, min_capacity=min_capacity)

@@ -76,7 +76,9 @@ def create_target_scorer(target: Target) -> PlanScorer:
             Reservation(get_bytes(is_decode, has_copy), relocation_penalty),
             Reservation(get_bytes(is_decode | is_prompt, has_copy), parameters.relocation_penalty),
         ]
-    if snapshot.model.is_replay or target.mode is Mode.EVACUATING or snapshot.lost_end_layer:
+    if snapshot.is_overfull:
+        horizon_s = parameters.recovery_horizon_s
+    elif snapshot.model.is_replay or target.mode is Mode.EVACUATING or snapshot.lost_end_layer:
         horizon_s = parameters.transition_horizon_s
     elif snapshot.has_impaired_owner:
         horizon_s = parameters.slowdown_horizon_s

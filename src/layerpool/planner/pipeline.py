@@ -28,10 +28,10 @@ from layerpool.planner.memory import (
     select_usable_nodes,
 )
 from layerpool.planner.parameters import PlannerParameters
+from layerpool.planner.protection import CacheProtection
 from layerpool.planner.replanning import Replanner, StepRunner, run_step_without_limit
 from layerpool.planner.snapshot import Snapshot
 from layerpool.planner.target import Mode, Target
-from layerpool.planner.waits import count_protected_entries
 from layerpool.protocol.measurements import ProbeResult, StageSample
 from layerpool.protocol.status import DrainObstacle
 from layerpool.settings import StandbyMode
@@ -74,6 +74,7 @@ class PipelinePlanner:
         self._floor = CapacityFloor()
         self._floor_key: object = None  # the pool for which `_floor` holds
         self._target = Target(parameters)
+        self._protection = CacheProtection()
         self._replanner = Replanner(self._target, parameters)
         self._imported_nodes: dict[str, NodeState] = {}
         self._slowest_layer_s: dict[str, float] = {}  # of each degraded node, in this slowdown
@@ -257,7 +258,7 @@ class PipelinePlanner:
             decision = replace(
                 decision,
                 target=self._target.routes,
-                protected_token_count=count_protected_entries(self._target),
+                protected_token_count=self._protection.update_token_count(self._target),
             )
             self._decision = Decision(
                 True,

@@ -88,6 +88,21 @@ class Replanner:
     def start_search(self) -> None:
         self.step, self._search, self._step_key = Routes(), self._run_searches(), None
         self._searched_at_s = self._target.now_s
+        if self._target.is_outdated and self._target.snapshot.is_overfull:
+            self._move_excess_to_standbys()
+
+    def _move_excess_to_standbys(self) -> None:
+        """Select a target without a search, which may outlast the worker's time to its eviction.
+
+        If it keeps the cache and needs no copy of it, only its standbys are still searched for.
+        """
+        target, snapshot = self._target, self._target.snapshot
+        scorer = create_target_scorer(target)
+        plan = repair_plan(scorer, repair_plan(scorer, snapshot.plan))  # receivers shed prompts
+        self._update_target(snapshot.model.decode_plan(plan, bool(snapshot.view.prompt_stages)))
+        is_decode = snapshot.get_owner_masks(target.plan)[0]
+        if target.saves_cache and snapshot.is_cached[is_decode].all():
+            target.is_outdated, self._search = False, self._search_standbys()
 
     def advance_search(self, try_run_step: StepRunner) -> bool:
         """Run a few steps, and return whether that has produced a result."""
@@ -97,30 +112,41 @@ class Replanner:
             step_count *= URGENT_STEP_FACTOR
         try:
             for _ in range(step_count):
-                if self._search is None or not try_run_step(self._search.__next__):
+                if not (self.is_searching and try_run_step(self._run_step)):
                     break
                 if before[:2] != (target.routes, self.step):
                     break
-        except StopIteration:
-            self._search = None
         except Exception:
             logger.exception("the search for a better plan failed; the running plan stays")
             self._search = None
         return before != (target.routes, self.step, self.is_searching)
 
+    def _run_step(self) -> None:
+        assert self._search is not None
+        try:
+            next(self._search)
+        except StopIteration:
+            self._search = None
+
     def _run_searches(self) -> Generator[None, None, None]:
         target = self._target
         self._search_count += 1
-        if target.mode in (Mode.BALANCING, Mode.EVACUATING) and target.is_outdated:
-            if target.snapshot.has_impaired_owner:
-                yield from self._search_step(QUICK_STEP_FACTOR)
-            yield from self._search_step(FIRST_STEP_FACTOR)
-        target.is_outdated &= target.mode is Mode.RECOVERING
+        # A target that decides whether cache is discarded stays outdated until its search ends.
+        if target.mode is not Mode.RECOVERING and not target.snapshot.is_overfull:
+            if target.mode is not Mode.FIXED and target.is_outdated:
+                if target.snapshot.has_impaired_owner:
+                    yield from self._search_step(QUICK_STEP_FACTOR)
+                yield from self._search_step(FIRST_STEP_FACTOR)
+            target.is_outdated = False
         if target.mode is Mode.FIXED:
             target.routes = target.snapshot.view.routes
         elif target.snapshot.view.stages or target.is_outdated or not target.routes.decode:
             yield from self._search_target()  # a first plan is revised only after an event
         target.is_outdated = False
+        yield from self._search_standbys()
+
+    def _search_standbys(self) -> Generator[None, None, None]:
+        target = self._target
         if target.routes.decode:
             placement = place_replicas(target.snapshot, target.routes, target.standbys)
             target.standbys = yield from placement
@@ -148,7 +174,9 @@ class Replanner:
         balanced_plans = create_balanced_plans(snapshot)
         if target.mode is Mode.RECOVERING and not snapshot.lost_end_layer and starts:
             step_factor = FAILOVER_STEP_FACTOR
-        elif self._search_count % 3 == 0 and not snapshot.has_throttled_owner:
+        elif self._search_count % 3 == 0 and not (
+            snapshot.has_throttled_owner or snapshot.is_overfull
+        ):
             # A distant plan starts with a lower score, and would never be drawn.
             starts, balanced_plans = [], self._draw_plans(balanced_plans)
         found = yield from self._search_routes(scorer, starts + balanced_plans, step_factor)
@@ -169,6 +197,8 @@ class Replanner:
         target, scorer = self._target, create_target_scorer(self._target)
         running, incumbent = target.snapshot.view.routes, target.routes
         min_gain = 0.0 if target.mode is Mode.RECOVERING and running.decode else target.min_gain
+        if target.snapshot.is_overfull:  # no score counts the reads that the incumbent has begun
+            min_gain = self._parameters.critical_gain
         running_score, incumbent_score = map(scorer.score_routes, (running, incumbent))
         kept = (incumbent_score + min_gain, incumbent)
         if incumbent == running or incumbent_score < running_score:

@@ -117,7 +117,8 @@ class PlanScorer:
         self.ready_s: FloatArray = self._link_s + self._disk_s
         if wait_penalties is not None:
             self.penalties += wait_penalties[:, None] * self.ready_s
-        if view.needs_recovery and view.stages and not snapshot.lost_end_layer:
+        is_failover = view.needs_recovery and view.stages and not snapshot.lost_end_layer
+        if is_failover or snapshot.is_overfull:
             # Any transfer may be late.
             self.penalties += parameters.lag_penalty_per_s * self.ready_s
 
@@ -136,14 +137,15 @@ class PlanScorer:
             for sizes, penalty, spare_bytes in reservations
         ]
         # A delay forfeits a part of the plan's gain. It costs more while layers wait to leave a
-        # node, and most while all streams wait.
+        # node, and most while all streams wait or are about to.
         self._delay_penalty = 2.0 if view.stages and not snapshot.lost_end_layer else 1.0
         self._running_score = self._kept_score = math.inf
         if snapshot.prediction:
             leaving_penalty = leaving_penalties @ is_running[0].sum(axis=1) / 2
-            self._delay_penalty = parameters.delay_penalty + min(
-                leaving_penalty, MAX_LEAVING_DELAY_PENALTY
-            )
+            if not snapshot.is_overfull:
+                self._delay_penalty = parameters.delay_penalty + min(
+                    leaving_penalty, MAX_LEAVING_DELAY_PENALTY
+                )
             self._running_score = -math.log(snapshot.prediction.cycle_s)
             if horizon_s:
                 self._kept_score = self.score_routes(view.routes) + min_gain

@@ -160,6 +160,19 @@ class Snapshot:
         return self.count_capacity(self.plan)
 
     @cached_property
+    def is_overfull(self) -> bool:
+        """Whether the running plan lacks memory for the cache in use.
+
+        A worker then evicts its layers within seconds, which stops all streams.
+        """
+        return not self.view.needs_recovery and not self.can_hold_cache(self.plan)
+
+    def can_hold_cache(self, plan: IntArray) -> bool:
+        """Return whether `plan` has an owner for each layer, with space for the cache in use."""
+        used_count = self.view.demand.used_token_count
+        return bool((plan >= 0).all()) and max(self.count_capacity(plan), 0) >= used_count
+
+    @cached_property
     def min_capacity(self) -> int:
         """The entries per layer that a planned move must leave, so that it preempts no stream."""
         if not self.is_usable[self.plan].all():
@@ -190,10 +203,10 @@ class Snapshot:
     def required_capacity(self) -> int:
         """The entries per layer of a valid plan, which the running one may lack.
 
-        While requests wait for memory, they would fill any further capacity.
+        While requests wait for memory, they would fill any capacity beyond the cache in use.
         """
         view = self.view
-        if view.needs_recovery or view.demand.max_waiting_token_count:
+        if view.needs_recovery or (view.demand.max_waiting_token_count and not self.is_overfull):
             return self.min_capacity
         return max(self.min_capacity, min(view.demand.imminent_token_count, self.token_count))
 

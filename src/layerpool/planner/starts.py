@@ -47,7 +47,9 @@ def _select_excess_layers(scorer: PlanScorer, plan: IntArray) -> BoolArray:
     """
     snapshot = scorer.snapshot
     is_decode, is_prompt = snapshot.get_owner_masks(plan)
-    used_ratio = min(snapshot.view.demand.used_token_count / snapshot.token_count, 1.0)
+    used_count = snapshot.view.demand.used_token_count
+    used_count = snapshot.required_capacity if snapshot.is_overfull else used_count
+    used_ratio = min(used_count / snapshot.token_count, 1.0)
     weight_bytes = (is_decode | is_prompt) * snapshot.weight_bytes
     sizes = snapshot.get_replica_bytes(is_decode | is_prompt, is_decode)
     sizes = weight_bytes + used_ratio * (sizes - weight_bytes)

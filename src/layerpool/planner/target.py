@@ -41,6 +41,7 @@ class Target:
         self.replaced_at_s = -math.inf  # when a cutover last called for a new target
         self._parameters = parameters
         self._snapshot: Snapshot | None = None
+        self._loses_cache = False  # neither the running plan nor the target has space for it
         self._missing_bytes = math.inf  # of the target and its second copies
         self._transferred_at_s = 0.0  # when that last fell, or the pool changed
         self._progress_at_s = 0.0  # the same, or when the target last had nothing to wait for
@@ -60,6 +61,11 @@ class Target:
     @property
     def is_running(self) -> bool:
         return self.routes == self.snapshot.view.routes
+
+    @property
+    def saves_cache(self) -> bool:
+        """Whether it has space for the cache in use, and the running plan has not."""
+        return self.snapshot.is_overfull and self.snapshot.can_hold_cache(self.plan)
 
     @property
     def is_stalled(self) -> bool:
@@ -133,13 +139,16 @@ class Target:
             if node.is_leaving
         }
         previous_mode, self.mode = self.mode, _get_mode(snapshot)
+        if not self.routes.get_layers().keys() <= snapshot.view.nodes.keys():
+            self.routes = Routes()
+        loses_cache = snapshot.is_overfull and not self.saves_cache
+        has_event |= loses_cache and not self._loses_cache
+        self._loses_cache = loses_cache
         if has_changed := has_event or self.mode is not previous_mode:
             self.changed_at_s = self._progress_at_s = self._transferred_at_s = now_s
             self.is_outdated = True
         elif previous and self.mode is Mode.RECOVERING and _has_lost_cache(previous, snapshot):
             has_changed = self.is_outdated = True
-        if not self.routes.get_layers().keys() <= snapshot.view.nodes.keys():
-            self.routes = Routes()
         self._record_progress()
         self._update_eviction()
         has_cutover = bool(previous and previous.view.routes != snapshot.view.routes)

@@ -58,25 +58,3 @@ def awaits_copies(target: Target) -> bool:
     # Below that margin the predictions are too coarse to give a cache up.
     margin_s = IDLE_DURATION_RATIO * parameters.return_timeout_s
     return wait_s < predict_replay_s(snapshot, token_count, layer_count) + margin_s
-
-
-def count_protected_entries(target: Target) -> int:
-    """Return the entries per layer up to which no stream is preempted, whatever the holdings are.
-
-    Copies give way to them. So do the owners' weights, which pauses all streams, if the target has
-    space and is ready sooner than the excess would be recomputed.
-    """
-    snapshot, plan = target.snapshot, target.plan
-    if snapshot.view.needs_recovery:
-        return 0
-    capacity, demand = snapshot.running_capacity, snapshot.view.demand
-    excess_count = demand.used_token_count - max(capacity, 0)
-    if excess_count <= 0 or (plan < 0).any():
-        return capacity
-    replay_s = predict_replay_s(snapshot, excess_count, plan.shape[1])
-    if predict_transfer_s(snapshot, plan) >= replay_s:
-        return capacity
-    cache_counts = snapshot.is_only_copy.sum(axis=1)
-    entry_counts = snapshot.memory_bytes // max(snapshot.model.manifest.cache_bytes_per_token, 1)
-    limits = entry_counts[cache_counts > 0] // cache_counts[cache_counts > 0]
-    return max(capacity, int(limits.min(initial=snapshot.count_capacity(plan))))

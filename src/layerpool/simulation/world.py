@@ -67,6 +67,14 @@ class World(Environment):
     def get_process_time_s(self) -> float:
         return self.process.cpu_s
 
+    def time_search_step(self, run_step: Callable[[], None], cell_count: int) -> float:
+        """Charge the step to the event loop. As with a frame's cost, no callback is delayed."""
+        run_step()
+        cpu_s = self.hardware.search_step_cpu_s + cell_count * self.hardware.search_cell_cpu_s
+        self.process.loop_cpu_s += cpu_s
+        self.process.charge_cpu(cpu_s)
+        return cpu_s
+
     def get_random(self) -> random.Random:
         return self.process.generator
 

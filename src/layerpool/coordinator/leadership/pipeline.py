@@ -83,6 +83,7 @@ class PipelineLeader:
         self.pipeline_id = identity.pipeline_id
         self.revision = revision
         self.lease_id = lease.lease_id
+        self._layer_count = manifest.layer_count
         self._samplers = samplers
         self._sampler_timer: asyncio.TimerHandle | None = None
         self._store = store
@@ -157,6 +158,7 @@ class PipelineLeader:
         controller.set_members(now_s, state.layout.version, set(members.nodes if members else ()))
         controller.set_switch_map(state.switch_map)
         if members:
+            self._search_account.cell_count = len(members.nodes) * self._layer_count
             controller.set_leaving_members(state.drained_nodes, members.leaving_nodes)
             controller.set_rebalancing(state.is_rebalancing_enabled)
 

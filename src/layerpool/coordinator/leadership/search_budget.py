@@ -10,7 +10,7 @@ from __future__ import annotations
 import math
 from collections.abc import Callable
 
-from layerpool.environment import get_thread_time_s, get_time_s
+from layerpool.environment import get_thread_time_s, get_time_s, time_search_step
 from layerpool.leader.pipeline import TICK_INTERVAL_S
 
 MAX_LOOP_UTILIZATION = 0.55
@@ -55,6 +55,7 @@ class SearchAccount:
     """One pipeline's token bucket of search time."""
 
     def __init__(self, budget: SearchBudget) -> None:
+        self.cell_count = 0  # the pipeline's nodes times its layers
         self._budget = budget
         self._credit_s = 0.0
         self._refilled_s = -math.inf
@@ -79,13 +80,9 @@ class SearchAccount:
         """Return False, without calling `run_step`, if no credit is left."""
         if self._credit_s <= 0:
             return False
-        start_s = get_time_s()
-        try:
-            run_step()
-        finally:
-            duration_s = get_time_s() - start_s
-            self._credit_s -= duration_s
-            self._budget.search_s += duration_s
+        duration_s = time_search_step(run_step, self.cell_count)
+        self._credit_s -= duration_s
+        self._budget.search_s += duration_s
         return True
 
     def close(self) -> None:

@@ -1,0 +1,54 @@
+# A lowered memory limit, and the time of the planner's search
+
+## Problem
+
+At real size, one lowered limit preempted 337 of 400 streams (bugs/lowered-limit-preempts-streams.md). The leader preempts 6 s after the capacity has fallen, and the worker evicts owned
+weights after 8 s. The planner protected only what its present target had room for, and the search for a new one took 12.7 s. The simulator charged nothing for a search, and did not show it.
+
+## The cost of a search
+
+Each step of the search was timed in a real coordinator under `benchmarks/many_workers.py`, one run each. Wall time and CPU time differed by under 3%.
+
+| Workers, layers, streams | Steps | Mean |
+| --- | --- | --- |
+| 6, 20, 100 | 989 | 1.70 ms |
+| 12, 40, 200 | 3,052 | 2.14 ms |
+| 24, 80, 400 | 4,700 | 2.98 ms |
+
+The simulator charges 1.75 ms, and 0.65 µs for each node and layer. The coordinator's real budget (coordinator-load.md) then decides how many steps a tick gets. As with a frame's cost, the charge delays no callback.
+The gateway's CPU time is still free, so a simulated search is faster than one on a busy coordinator.
+
+## Showing the bug
+
+real-size.toml with 26.8 GB a desktop, on the hardware of separate machines. Each row is one fork of the same warmed-up run, in which the limited desktop decodes 7 layers, all with a warm standby.
+"Busy" adds 0.4 cores to the leader's loop, which leaves the search its minimum share of 10%.
+
+| Limit, standbys' weights, loop | Before | After |
+| --- | --- | --- |
+| 60%, in memory | No preemption; cutover after 1.0 s | No preemption; cutover after 0.2 s |
+| 50%, four of seven only on disks of 500 MB/s, busy | 188 streams preempted, longest pause 14.4 s | None preempted, 0.9 s |
+| The same for another desktop | Not run | None preempted, 1.2 s |
+
+So the charge alone did not show the bug. It needs standbys that must first read their weights, since the search for a step uses those that need no transfer.
+
+## Design
+
+- **A target without a search.** As soon as the running plan lacks memory for the cache in use, the excess layers go to the nodes that are ready soonest (`repair_plan`). If that keeps the cache and needs
+  no copy of it, no search runs. Every move that is ready is cut over at once, at any cost in throughput.
+- **A valid plan holds the cache in use.** While requests waited for memory, a plan needed only the capacity of the running one. Requests always wait after a limit has fallen.
+- **Delay costs as much as in a failover**, since all streams stop after 8 s.
+- **The protected count falls only after a search on the present facts has ended** (`CacheProtection`), also in a recovery and for a new leader. It cannot rise meanwhile, so a slow search lets no cache outgrow its memory.
+  The 6 s remain, but no longer race the search.
+- **If the target has room, no stream is preempted**, however long its copies take. If each node has kept 90% of its memory, the earlier comparison still applies: it preempts a few streams where the copies would pause all for longer.
+
+## Failed attempts and wrong guesses
+
+- The first version had only the target without a search, and the protection. In the second row it paused all streams for 6.8 s: that target lost to the running plan, and the search then selected a plan for 384,000 of 430,000 entries.
+  Neither was a violation, because requests were waiting.
+- A longer delay was not tried. The worker must be below its limit after 10 s, and no delay exceeds every search.
+
+## What the hardware rules out
+
+- A worker whose only copies alone exceed its new limit must drop cache within 10 s. A port of 1 Gb/s carries 1 GB in that time, and one layer's cache is 1.7 GB at real size. The leader then preempts the excess after 6 s, since the loss of a layer would replay all streams.
+- A warm standby without memory for the weights cannot take over. In 40 random pools of the planner's model, 63 halvings had warm standbys and room; 61 were repaired within 8 s. The other two had 1.6 copies of memory, and needed a copy to a third node, of 25 and 28 s.
+  All streams pause from the worker's eviction until then, and none is preempted.
