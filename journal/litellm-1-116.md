@@ -32,6 +32,27 @@ pass with openai 2.54 and with 3.80; only 3.80 is in the test suite. A cut among
 
 **Cost.** LiteLLM 1.83 again returns a cut answer as complete. The gateway does not refuse it, since its `openai/` provider sends no version.
 
+## A second attempt (Q33)
+
+**Old versions.** In 1.83.0, only the asynchronous aiohttp transport, the default, hides a cut; the other two raise an error. A bisection of the wheels found that handler in 1.91.0 and 1.93.0, and not in
+1.94.0, which raised the error on all three transports. A request whose user agent is `litellm/` below 1.94 now gets a 400 before its admission. With 1.83.0, that covers `hosted_vllm/`, Responses and the bridge.
+
+`openai/` and `text-completion-openai/` cannot be refused. Their requests have the same header names and values, and the same JSON, in 1.83.0 and 1.116.2. Only the order of two headers and of two keys differs,
+which is an accident of other libraries and which a proxy may change. No framing helps them either: that transport turns each incomplete body into a normal end, and a killed process sends nothing more.
+Only bytes sent ahead can do so, which were the deleted guards.
+
+**The closing chunks.** LiteLLM 1.116.2 with `hosted_vllm/`, cut after the first closing event:
+
+| Closing events | Whole | Cut |
+| --- | --- | --- |
+| One for each choice, then the usage | Right | Loses a `finish_reason`, and estimates the usage: 1 token instead of 555, **also with `n=1`** |
+| All choices in one, then the usage | Right | Estimates the usage |
+| The usage first | Right | An error; but the usage is no longer last, as the protocol has it |
+| **All choices and the usage in one, then the usage** | Right | Right |
+
+The last applies to chats with the user agent `litellm/`. With text completions, LiteLLM reads only a chunk's first choice, and a client that only resembles LiteLLM might add both usages.
+For those, the closing events are one write, after the ledger has stored the end. With openai 2.x, a cut inside that write can still hide one; openai 3.x raises an error.
+
 **Tests.** LiteLLM 1.116 requires `tokenizers<1`, and layerpool `>=1`. So it has a virtual environment in `.tools/litellm`, and each
 pytest worker shares one process of it: the import took 17 s on two busy cores. That process exits if it resolves any host but 127.0.0.1.
 

@@ -1,6 +1,7 @@
 """LiteLLM reads whole answers, and raises an error for each answer that is cut or has failed."""
 
 import asyncio
+import re
 
 import pytest
 
@@ -209,3 +210,51 @@ async def test_finish_reasons_are_deferred_only_for_litellm(
         assert choices == [(1, None)] * 6 + [(0, "length")] * 2
     else:
         assert (len(choices), choices.count((1, "length"))) == (3 * choice_count, choice_count)
+
+
+@pytest.mark.parametrize("choice_count", [1, 2])
+async def test_cut_after_a_finish_reason_hides_nothing(
+    gateway, open_stream, monkeypatch, choice_count
+):
+    async def write_until_finish(connection, events):
+        async for data in events:
+            for event in data.split(b"\n\n")[:-1]:
+                await connection.response.write(event + b"\n\n")
+                if b'"finish_reason":"length"' in event:
+                    return connection.transport.close()
+
+    monkeypatch.setattr(
+        "layerpool.gateway.event_stream._Connection.write_events", write_until_finish
+    )
+    options = {"n": choice_count, "stream_options": {"include_usage": True}}
+    async with open_stream("hosted_vllm", **options) as stream:
+        try:
+            chunks = await stream.read_chunks()
+        except LitellmError as error:  # as without `asyncio`
+            assert re.search(CUT_ERROR, str(error))
+            return
+    choices = [choice for chunk in chunks for choice in chunk["choices"]]
+    assert [x["index"] for x in choices if x["finish_reason"]] == [*range(choice_count)]
+    assert chunks[-1]["usage"]["completion_tokens"] == choice_count * TOKEN_COUNT
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("completions", {"prompt": "a", "max_tokens": 1}),
+        ("chat/completions", {"messages": MESSAGES, "max_tokens": 1, "stream": True}),
+        ("responses", {"input": "a", "max_output_tokens": 1}),
+    ],
+)
+async def test_litellm_that_hides_cuts_is_refused(gateway, session, path, body):
+    for version, expected_status in (
+        ("1.9.0", 400),
+        ("1.93.2", 400),
+        ("1.94.0", 200),
+        ("2.0", 200),
+    ):
+        headers = {"User-Agent": f"litellm/{version}"}
+        async with session.post(f"{gateway.url}/v1/{path}", json=body, headers=headers) as response:
+            assert response.status == expected_status
+            assert ("upgrade to LiteLLM" in await response.text()) == (expected_status == 400)
+    assert len(gateway.backend.streams) == 2

@@ -13,6 +13,11 @@ from msgspec.json import encode as encode_json
 
 from layerpool.gateway.bodies import read_json_object, reserve_body
 from layerpool.gateway.delayed_response import send_json_when_ready
+from layerpool.gateway.endpoints.litellm_versions import (
+    check_litellm_version,
+    ignores_cut_after_finish,
+    is_litellm,
+)
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import ApiError, ParameterError
 from layerpool.gateway.keys.authentication import API_KEY
@@ -105,7 +110,7 @@ class _ChunkEncoder:
         self, generation: Generation, envelope: JsonObject, cursor: int, defers_finish: bool
     ) -> None:
         self.token_count = 0
-        self.closing_chunk = b""  # with `defers_finish`, it has the `finish_reason` and no token
+        self.closing_choice: JsonObject | None = None  # with `defers_finish`; it has no token
         self._defers_finish = defers_finish
         self._generation = generation
         self._record = record = generation.record
@@ -154,7 +159,7 @@ class _ChunkEncoder:
                 choice["reasoning_content"] = parts.reasoning
         choice["finish_reason"] = finish_reason and _get_finish_reason(finish_reason, self._parser)
         if finish_reason and self._defers_finish:
-            self.closing_chunk = self._encode_closing(index, choice["finish_reason"])
+            self.closing_choice = self._create_closing(index, choice["finish_reason"])
             choice["finish_reason"] = None
         choice["token_index"] = index
         if self._has_logprobs:
@@ -170,13 +175,13 @@ class _ChunkEncoder:
                 _add_prompt_token_ids(self._record, chunk, choice)
         return b"data: %b\n\n" % encode_json(chunk)
 
-    def _encode_closing(self, token_index: int, finish_reason: str) -> bytes:
+    def _create_closing(self, token_index: int, finish_reason: str) -> JsonObject:
         choice: JsonObject = {"index": self._record.choice_index, "logprobs": None}
         choice |= {"delta": {"content": ""}} if self._record.api == "chat" else {"text": ""}
         choice |= {"finish_reason": finish_reason, "token_index": token_index}
         if self._record.returns_token_ids:
             choice["token_ids"] = []
-        return b"data: %b\n\n" % encode_json(self._chunk | {"choices": [choice]})
+        return choice
 
     def _describe_parts(self, parts: AnswerDelta) -> JsonObject:
         calls = list(map(self._describe_delta, parts.calls))
@@ -219,26 +224,16 @@ async def _read_choices(choices: list[Generation]) -> AsyncGenerator[tuple[int, 
             task.cancel()
 
 
-def _ignores_cut_after_finish(request: web.Request) -> bool:
-    """Return whether the client may be LiteLLM.
-
-    It ignores a cut after any choice's `finish_reason`.
-
-    Its `openai/` provider has the headers of the openai package, and does so only with version 2.
-    """
-    user_agent = request.headers.get("User-Agent", "")
-    is_raw = request.headers.get("X-Stainless-Raw-Response") == "true"
-    return user_agent.startswith("litellm/") or (
-        is_raw and user_agent.startswith("AsyncOpenAI/Python 2.")
-    )
-
-
 async def generate_chunks(
-    choices: list[Generation], cursors: list[int], defers_finish: bool = False
+    choices: list[Generation],
+    cursors: list[int],
+    defers_finish: bool = False,
+    merges_finish: bool = False,
 ) -> AsyncGenerator[bytes]:
     """Yield the server-sent events of `choices` after `cursors`.
 
-    With `defers_finish`, no `finish_reason` precedes a token of any choice.
+    With `defers_finish`, no `finish_reason` precedes a token of any choice, or waits for the usage.
+    With `merges_finish`, one chunk has all of them and the usage, so a cut cannot separate them.
     """
     record = choices[0].record
     envelope = _create_envelope(record, is_chunk=True)
@@ -270,14 +265,16 @@ async def generate_chunks(
     except ApiError as error:
         yield b"data: %b\n\n" % encode_json({"error": error.to_json()})
         return
-    if closing_chunks := b"".join(encoder.closing_chunk for encoder in encoders):
-        yield closing_chunks
+    usage = {}
     if record.includes_usage:
-        usage = _create_usage(choices, sum(encoder.token_count for encoder in encoders))
-        chunk = envelope | {"choices": [], "usage": usage}
-        yield b"data: %b\n\ndata: [DONE]\n\n" % encode_json(chunk)
-    else:
-        yield b"data: [DONE]\n\n"
+        usage["usage"] = _create_usage(choices, sum(encoder.token_count for encoder in encoders))
+    closings = [encoder.closing_choice for encoder in encoders if encoder.closing_choice]
+    chunks = [envelope | {"choices": [choice]} for choice in closings]
+    if closings and merges_finish:
+        chunks = [envelope | {"choices": closings} | usage]
+    if usage:
+        chunks.append(envelope | {"choices": []} | usage)
+    yield b"".join(b"data: %b\n\n" % encode_json(chunk) for chunk in chunks) + b"data: [DONE]\n\n"
 
 
 async def collect_completion(choices: list[Generation]) -> JsonObject:
@@ -359,6 +356,7 @@ class CompletionsApi:
     async def _handle_generation(
         self, request: web.Request, api: Api, body_type: type[GenerationBody]
     ) -> web.StreamResponse:
+        check_litellm_version(request)
         async with reserve_body(request):
             body = parse_body(await read_json_object(request), body_type, self._model_name)
             choices = await self._admissions.admit_request(api, body, request[API_KEY])
@@ -392,6 +390,10 @@ class CompletionsApi:
     async def _send_stream(
         self, request: web.Request, choices: list[Generation], cursors: list[int]
     ) -> web.StreamResponse:
-        defers_finish = len(choices) > 1 and _ignores_cut_after_finish(request)
-        events = generate_chunks(choices, cursors, defers_finish)
+        record = choices[0].record
+        # LiteLLM reads only the first choice of a text completion's chunk.
+        merges_finish = is_litellm(request) and record.api == "chat"
+        has_more_after_finish = len(choices) > 1 or record.includes_usage
+        defers_finish = has_more_after_finish and ignores_cut_after_finish(request)
+        events = generate_chunks(choices, cursors, defers_finish, merges_finish)
         return await self._event_streams.send(request, choices[0].request_id, events)

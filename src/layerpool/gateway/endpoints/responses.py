@@ -15,6 +15,7 @@ from layerpool.gateway.delayed_response import (
     wait_with_interim_responses,
     wait_with_whitespace,
 )
+from layerpool.gateway.endpoints.litellm_versions import check_litellm_version
 from layerpool.gateway.endpoints.response_events import Event, ResponseBuilder
 from layerpool.gateway.event_stream import EventStreams
 from layerpool.gateway.http import ApiError, ParameterError, create_json_response
@@ -149,6 +150,7 @@ class ResponsesApi:
         ]
 
     async def _start_response(self, request: web.Request) -> web.StreamResponse:
+        check_litellm_version(request)
         async with reserve_body(request):
             generation, is_streamed = await self._admit_response(request)
         if is_streamed:
