@@ -88,10 +88,44 @@ has from before the revocation. Requiring a known name proves nothing, since the
 disks. Comparing generations would refuse whenever a peer had raised one just before the outage. So each generation lists the revoked
 coordinator tokens, and a coordinator without a quorum believes its workers. It waits for them until 6 s after its start.
 
-## Still undetected
+## A request's generation precedes its status (Q3)
 
-A copy that no node with a later generation reaches: an image from before the first worker, one that a worker which was off ever since confirms,
-and the images of all coordinators at once. An image that lacks only the last 10 s of requests has the current generation.
+An image that lacked only the last 10 s of requests had the current generation. A snapshot leaves no trace, so any write may be the first after one.
+
+| Option | Result |
+| --- | --- |
+| Raise at a clean stop | Not built: it misses a kill and a power loss. |
+| Raise at once, without waiting | Not built: a kill right after the answer still wins. |
+| Raise for each request, on every worker | Not built: 300 durable writes for each request. |
+| **Raise before each success status, and send it to two workers** | Chosen. Concurrent requests share a raise. The two change at each announcement to all workers, every 10 s. |
+
+The status waits for the commit and not for the workers' disks, so a busy desktop delays nobody. Measured with two workers, one-token streams and four cores of a busy machine, three runs each, alternately:
+
+| | Without | With |
+| --- | --- | --- |
+| First token, one client | 18, 21, 21 ms | 26, 25, 26 ms |
+| First token, 50 clients | 107, 108, 108 ms | 144, 130, 146 ms |
+| Requests a second, 50 clients | 334, 337, 327 | 291, 326, 291 |
+
+Coordinators with peers do not do this. Their logs witness each write, and they would contend for one key. What remains at 10 s are the images of all of them at once,
+and results that no call accompanies, such as a batch's, which are computed again with the same tokens.
+
+## What no rule can decide (Q2, Q5)
+
+In each row, two histories give the coordinator and every reachable node the same state. So either both serve, or both wait.
+
+| Harmless history | Harmful history | Choice |
+| --- | --- | --- |
+| A restart with all workers off | An image with all workers off | Wait. Nothing could be computed, and the first worker ends the wait. |
+| A restart, and one desktop is switched on | An image, and a desktop that was off since | Serve. Waiting for a majority of desktops would stop the pool each weekend. |
+| A restart of a pool that never had a worker | An image from before the first worker, all off | Serve, or no first worker could enroll. It now waits 1 s, in which a running worker objects. |
+| All coordinators restart | All were rolled back, and all workers are off | Serve. A running worker objects during etcd's recovery. |
+| A pause of the process, or a network outage | A snapshot resumes with its memory, and all workers are off | Serve. Running workers reconnect within 0.6 s, and object. |
+| Two of three coordinators restart, and the third is gone | One of the two has an old disk, and a write is only on the third | Wait for it, or for `--lost-coordinator`. |
+| A later restore on a machine with a slow clock | An unused earlier restore, or its image | Wait for `confirm --replace`. Its operator has just run `restore`. |
+
+For the last row, comparing ages instead of times would cancel the clocks' offset. But an image that boots with its old clock then looks young, and takes the pool.
+Diverged copies each hold acknowledged writes that the other lacks, so any automatic choice loses data. Their revocations are now [merged](witnessed-revocations.md).
 
 ## Details that the manual omits
 

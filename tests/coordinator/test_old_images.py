@@ -237,3 +237,17 @@ def test_new_pool_on_the_mount_point_of_an_absent_disk_takes_no_worker(pool):
     pool.swap_image()
     pool.start_copy(0)
     pool.check_service()
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_image_that_lacks_a_request_is_outdated_at_its_status(pool, is_streamed):
+    pool.create_pool("w0")
+    pool.wait_for_status(pool.access["admin_key"])
+    pool.save_image()
+    body = {"input": "a", "background": True, "stream": is_streamed}
+    with pool.open_request("/v1/responses", pool.access["api_key"], body) as response:
+        pool.kill_nodes("c0")
+    assert response.status == 200
+    pool.swap_image()
+    pool.start_coordinator(0, pool.model_path)
+    pool.check_refusal(OUTDATED_TEXT)

@@ -16,10 +16,12 @@ from layerpool.coordinator.storage.store_history import (
     StoreHistory,
     read_history,
     sign_generation,
+    verify_generation,
 )
 from layerpool.protocol.messages import WitnessReport
 from layerpool.security.authority import create_identity, create_pool_authority
 from layerpool.store.sqlite import SqliteStore
+from layerpool.transport.tasks import run_in_background
 from tests.coordinator.local_node import LocalNode
 
 AUTHORITY = create_pool_authority()
@@ -168,3 +170,52 @@ async def test_worker_that_missed_a_crash_loop_confirms_the_store(store, tmp_pat
     report_generation(guard, Generation(0, 3, timeline_id, (3, timeline_id)))
     await guard._synchronize_state()
     assert guard.state is StoreState.OUTDATED
+
+
+class RecordingWitness:
+    """A worker that saves each generation at once."""
+
+    def __init__(self, guard):
+        self.generation, self.save_count, self._guard = None, 0, guard
+        guard.witnesses.add(self)
+
+    def send_update(self):
+        if content := self._guard.sign_successor(self.generation, self):
+            self.generation = verify_generation(content, AUTHORITY.token_key)
+            self.save_count += 1
+
+
+async def test_few_workers_save_each_request_and_all_save_the_last(store, tmp_path, monkeypatch):
+    monkeypatch.setattr("layerpool.coordinator.storage.store_guard.MIN_RAISE_INTERVAL_S", 1e6)
+    monkeypatch.setattr("layerpool.coordinator.storage.store_guard.SYNCHRONIZATION_TIMEOUT_S", 60)
+    guard = create_guard(store, tmp_path, has_peers=False)
+    witnesses = [RecordingWitness(guard) for _ in range(10)]
+    await guard.confirm_store(ConfirmStore(is_replacement=False), None)
+    async with run_in_background(guard.synchronize_forever()):
+        for _ in range(5):
+            image = (await read_history(store))[0]
+            await guard.record_request()
+            assert sum(not image.has_generation(item.generation) for item in witnesses) == 2
+    assert sorted(item.save_count for item in witnesses) == [1] * 8 + [6] * 2
+    latest = (await read_history(store))[0].generation
+    assert guard.sign_successor(latest) is None  # a worker that reconnects does not go back
+    guard._next_announcement_s = 0
+    await guard._synchronize_state()
+    assert {item.generation for item in witnesses} == {latest}
+
+
+async def test_image_from_before_the_first_worker_waits_for_an_objection(store, tmp_path):
+    async def load_no_workers():
+        return {}
+
+    def start_guard():
+        policies = PolicyCache(tmp_path / "policy.json")
+        arguments = tmp_path, "sqlite", load_no_workers, lambda: False
+        return StoreGuard(AUTHORITY, store, policies, *arguments)
+
+    first, restarted = start_guard(), start_guard()
+    await first._synchronize_state()
+    await restarted._synchronize_state()
+    assert first.is_current and restarted.state is StoreState.UNCONFIRMED
+    async with run_in_background(restarted.synchronize_forever()):
+        await restarted.require_current_store()

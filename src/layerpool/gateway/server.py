@@ -48,7 +48,7 @@ from layerpool.gateway.request_log import RequestLog
 from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.registry import GenerationRegistry
 from layerpool.gateway.requests.unstored_grants import UnstoredGrants
-from layerpool.gateway.store_gate import StoreGate, create_store_gate
+from layerpool.gateway.store_gate import StoreGate, create_store_gate, witness_request
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.settings import Address, PoolSettings
 from layerpool.store.interface import Store
@@ -108,7 +108,7 @@ async def serve_gateway(
             *([create_model_check(has_pool_model)] if has_pool_model else []),
         ],
     )
-    application.on_response_prepare.append(add_cors_headers)
+    application.on_response_prepare.extend([add_cors_headers, witness_request])
     application[BODY_BUDGET] = BodyBudget()
     application[WRITE_TIMEOUT_S] = stall_timeout_s
     application.add_routes(

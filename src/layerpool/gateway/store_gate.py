@@ -15,7 +15,18 @@ class StoreGate(Protocol):
 
     def record_change(self) -> None: ...
 
+    async def record_request(self) -> None: ...
+
     async def record_access_change(self) -> None: ...
+
+
+_GATE = web.RequestKey("store_gate", StoreGate)
+
+
+async def witness_request(request: web.Request, response: web.StreamResponse) -> None:
+    """Delay a success status until each copy of the store that lacks the request is outdated."""
+    if _GATE in request and response.status < 400:
+        await request[_GATE].record_request()
 
 
 def create_store_gate(gate: StoreGate, public_paths: set[str]) -> Middleware:
@@ -33,6 +44,7 @@ def create_store_gate(gate: StoreGate, public_paths: set[str]) -> Middleware:
         if request.method in (hdrs.METH_GET, hdrs.METH_HEAD):
             return await handler(request)
         gate.record_change()
+        request[_GATE] = gate
         try:
             response = await handler(request)
         finally:

@@ -81,7 +81,7 @@ class WitnessSession:
             self._guard.witnesses.remove(self)
 
     def send_update(self) -> None:
-        if signed_generation := self._guard.sign_successor(self.generation):
+        if signed_generation := self._guard.sign_successor(self.generation, self):
             update = GenerationUpdate(self._signed_generation, signed_generation)
             if update != self._last_update:
                 self._last_update = update

@@ -10,6 +10,7 @@ import contextlib
 import enum
 import logging
 import math
+import random
 import secrets
 import shlex
 import time
@@ -51,6 +52,7 @@ OBJECTION_TIME_S = 6.0  # after a start, in which a coordinator listens and each
 SYNCHRONIZATION_TIMEOUT_S = 1.0
 CONFIRMATION_TIMEOUT_S = 10.0
 MIN_RAISE_INTERVAL_S = 10.0  # for requests and usage, since each worker writes each generation
+REQUEST_WITNESS_COUNT = 2  # the workers that receive the generation of each request
 
 logger = logging.getLogger(__name__)
 
@@ -106,6 +108,9 @@ class StoreGuard:
         self._data_directory = data_directory
         self._timeline_id = secrets.token_hex(8)
         self._history: StoreHistory | None = None  # as last read
+        self._announced_history: StoreHistory | None = None  # for all workers
+        self._next_announcement_s = 0.0
+        self._request_witnesses: set[Witness] = set()  # get `_history` instead
         self._unverified_generations: set[Generation] = set()
         self._adopted_revocations: set[Revocations] = set()
         self._reporters: dict[str, bool] = {}  # by name: whether it had a generation
@@ -115,6 +120,7 @@ class StoreGuard:
         self._confirmation_time_s = math.inf
         self._start_deadline_s = time.monotonic() + START_TIMEOUT_S
         self._change_count = self._raised_change_count = self._urgent_change_count = 0
+        self._request_change_count = 0
         self._next_raise_s = 0.0
         self._has_work = asyncio.Event()
         self._has_progress = asyncio.Event()
@@ -138,9 +144,12 @@ class StoreGuard:
     async def require_current_store(self) -> None:
         """Raise `StoreUnavailableError` unless the store may answer."""
         if self.state is not StoreState.CURRENT:
+            deadline_s = self._start_deadline_s
+            if self._confirmation_time_s < math.inf:
+                deadline_s = max(deadline_s, self._confirmation_time_s + START_TIMEOUT_S)
             await self._wait_until(
                 lambda: self.state in (StoreState.CURRENT, StoreState.OUTDATED),
-                self._start_deadline_s - time.monotonic(),
+                deadline_s - time.monotonic(),
             )
         if self.state is not StoreState.CURRENT:
             raise StoreUnavailableError(self.state.value)
@@ -166,6 +175,19 @@ class StoreGuard:
         self._urgent_change_count = self._change_count = self._change_count + 1
         self._has_work.set()
 
+    async def record_request(self) -> None:
+        """Return once a few workers have been sent a generation that follows the caller's write.
+
+        With peers, their logs are the witnesses of each write.
+        """
+        if self.witnesses and not self._has_peers():
+            self._request_change_count = change_count = self._change_count = self._change_count + 1
+            self._has_work.set()
+            await self._wait_until(
+                lambda: self._raised_change_count >= change_count or self.is_refusing,
+                SYNCHRONIZATION_TIMEOUT_S,
+            )
+
     async def record_access_change(self) -> None:
         """Raise the generation now, and return once a worker, if any is connected, has saved it.
 
@@ -175,10 +197,13 @@ class StoreGuard:
         change_count = self._change_count
 
         def is_witnessed() -> bool:
-            if self._history is None or self.state is not StoreState.CURRENT:
+            if self._announced_history is None or self.state is not StoreState.CURRENT:
                 return True
+            announced = self._announced_history.generation
             generations = [item.generation for item in self.witnesses]
-            is_saved = not generations or self._history.generation in generations
+            is_saved = not generations or any(
+                item and item >= announced and self._is_verified(item) for item in generations
+            )
             return self._raised_change_count >= change_count and is_saved
 
         await self._wait_until(is_witnessed, SYNCHRONIZATION_TIMEOUT_S)
@@ -228,12 +253,17 @@ class StoreGuard:
     def is_of_later_era(self, generation: Generation | None) -> bool:
         return bool(generation and self._history and generation.era > self._history.era)
 
-    def sign_successor(self, generation: Generation | None) -> bytes | None:
-        """Return the current generation, if a node that has `generation` may advance to it."""
-        history = self._history
+    def sign_successor(
+        self, generation: Generation | None, witness: Witness | None = None
+    ) -> bytes | None:
+        """Return the generation for `witness`, unless `generation` may not advance to it."""
+        history = self._history if witness in self._request_witnesses else self._announced_history
         if history is None or self.state is not StoreState.CURRENT:
             return None
-        if generation == history.generation or (generation and not self._is_verified(generation)):
+        if generation == history.generation or (
+            generation
+            and not (self._is_verified(generation) and history.has_generation(generation))
+        ):
             return None
         return sign_generation(history.generation, self._key)
 
@@ -281,10 +311,18 @@ class StoreGuard:
         history = await self._adopt_revocations(history, witnessed)
         state, is_raised = StoreState.OUTDATED, False
         if not highest:
-            is_confirmed = await self._check_confirmation(reporters)
+            is_confirmed = await self._check_confirmation(reporters, bool(history.timelines))
             state = StoreState.CURRENT if is_confirmed else StoreState.UNCONFIRMED
-        if state is StoreState.CURRENT and (is_raised := self._is_raise_due(history)):
-            history = await self._raise_generation(history, change_count)
+        is_urgent = self._is_raise_urgent(history)
+        if state is StoreState.CURRENT and (
+            is_raised := is_urgent or self._is_raise_due(change_count)
+        ):
+            if is_urgent:
+                revocations = await read_revocations(self._store, self._policies)
+                revocations = history.revocations.merge_later(revocations)
+                history = msgspec.structs.replace(history, revocations=revocations)
+            has_changes = change_count > self._raised_change_count
+            history = history.raise_generation(self._timeline_id, has_changes)
         if history != stored and not await write_history(self._store, history, stored, revision):
             return False
         if is_raised:
@@ -297,7 +335,7 @@ class StoreGuard:
         )
         if state is not self.state and state is StoreState.CURRENT and self._unverified_generations:
             return False
-        self._set_state(state, history)
+        self._set_state(state, history, is_raised and not (is_urgent or generations))
         if self._file and state is StoreState.CURRENT and history.generation != own_generation:
             self._file.save_content(sign_generation(history.generation, self._key))
         return True
@@ -328,15 +366,7 @@ class StoreGuard:
             and self._has_revocations(history.revocations, generation)
         )
 
-    async def _raise_generation(self, history: StoreHistory, change_count: int) -> StoreHistory:
-        revocations = history.revocations.merge_later(
-            await read_revocations(self._store, self._policies)
-        )
-        return msgspec.structs.replace(history, revocations=revocations).raise_generation(
-            self._timeline_id, change_count > self._raised_change_count
-        )
-
-    async def _check_confirmation(self, reporters: dict[str, bool]) -> bool:
+    async def _check_confirmation(self, reporters: dict[str, bool], has_served: bool) -> bool:
         """Return whether the store is confirmed. It has the generations of `reporters`."""
         if self._is_confirmed:
             return True
@@ -344,22 +374,25 @@ class StoreGuard:
         workers = await self._load_workers()
         names = {name for name, identity in workers.items() if not policy.is_revoked(identity)}
         # Without a generation, only its record shows that a worker belongs to this store.
-        if any(reporters.values()) or names & reporters.keys():
+        # A store without workers may be an image from before the first one, which then objects.
+        if any(reporters.values()) or names & reporters.keys() or not names:
             time_s = time.monotonic() + CONFIRMATION_DELAY_S
             self._confirmation_time_s = min(self._confirmation_time_s, time_s)
         is_witnessed = time.monotonic() >= self._confirmation_time_s
-        self._is_confirmed = self._has_peers() or not names or is_witnessed
+        self._is_confirmed = self._has_peers() or is_witnessed or not (names or has_served)
         return self._is_confirmed
 
-    def _is_raise_due(self, history: StoreHistory) -> bool:
-        if self._timeline_id not in history.timelines:  # at a start, and in a new era
-            return True
-        if self._urgent_change_count > self._raised_change_count:
-            return True
-        has_changes = self._change_count > self._raised_change_count
-        return has_changes and time.monotonic() >= self._next_raise_s
+    def _is_raise_urgent(self, history: StoreHistory) -> bool:
+        is_first = self._timeline_id not in history.timelines  # at a start, and in a new era
+        return is_first or self._urgent_change_count > self._raised_change_count
 
-    def _set_state(self, state: StoreState, history: StoreHistory) -> None:
+    def _is_raise_due(self, change_count: int) -> bool:
+        is_awaited = self._request_change_count > self._raised_change_count
+        has_changes = change_count > self._raised_change_count
+        return has_changes and (is_awaited or time.monotonic() >= self._next_raise_s)
+
+    def _set_state(self, state: StoreState, history: StoreHistory, can_defer: bool = False) -> None:
+        """With `can_defer`, most workers get `history` only with the next announcement."""
         is_starting = state is StoreState.UNCONFIRMED and time.monotonic() < self._start_deadline_s
         if state is not self._logged_state and not is_starting:
             self._logged_state = state
@@ -373,9 +406,25 @@ class StoreGuard:
         self.state, self._history = state, history
         if is_changed:
             self._next_raise_s = time.monotonic() + MIN_RAISE_INTERVAL_S
+        is_due = (
+            history != self._announced_history and time.monotonic() >= self._next_announcement_s
+        )
+        if is_due or (is_changed and not can_defer):
+            self._announced_history, self._request_witnesses = history, set()
+            self._next_announcement_s = time.monotonic() + MIN_RAISE_INTERVAL_S
             for witness in self.witnesses:
                 witness.send_update()
+        elif is_changed:
+            self._select_request_witnesses()
+            for witness in self._request_witnesses:
+                witness.send_update()
         self._notify_waiters()
+
+    def _select_request_witnesses(self) -> None:
+        selected = self._request_witnesses
+        selected &= self.witnesses
+        count = min(REQUEST_WITNESS_COUNT, len(self.witnesses)) - len(selected)
+        selected.update(random.sample([*self.witnesses - selected], count))
 
     def _notify_waiters(self) -> None:
         self._has_progress.set()
