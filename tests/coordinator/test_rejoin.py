@@ -48,20 +48,19 @@ async def test_one_peer_proves_a_revocation(answers):
     assert await create_check(answers)[0].has_peer_revoked_token("token", NEW_ADDRESS, [])
 
 
-async def test_silent_majority_needs_a_proof_that_one_of_them_is_enrolling():
+async def test_claimed_address_needs_its_proof():
     check, beacon = create_check([None, None])
     proof = beacon.compute_address_proof(NEW_ADDRESS)
-    for address in (NEW_ADDRESS, get_address(0)):
-        with pytest.raises(StoreUnavailableError, match="c0, c1 do not answer"):
+    for address in (NEW_ADDRESS, get_address(0), get_address(1)):
+        with pytest.raises(StoreUnavailableError, match="no answer from c0, c1;"):
             await check.has_peer_revoked_token("token", address, [proof])
-    proof = beacon.compute_address_proof(get_address(0))
-    assert not await check.has_peer_revoked_token("token", get_address(0), [proof])
 
 
-async def test_four_lost_disks_of_five_enroll_once_two_are_waiting():
-    check, beacon = create_check([None] * 4)
+async def test_majority_with_lost_disks_enrolls_once_all_of_them_are_waiting():
+    """Until then, the silent member may have committed a revocation with the first one."""
+    check, beacon = create_check([None, None])
     proofs = [beacon.compute_address_proof(get_address(index)) for index in range(2)]
-    with pytest.raises(StoreUnavailableError):
+    with pytest.raises(StoreUnavailableError, match="no answer from c1;"):
         await check.has_peer_revoked_token("token", get_address(0), proofs[:1])
     assert not await check.has_peer_revoked_token("token", get_address(1), proofs[1:])
     assert not await check.has_peer_revoked_token("token", get_address(0), proofs[:1])

@@ -25,9 +25,7 @@ def test_resume_without_saved_tokens_waits_for_its_new_leader(is_new, expected_p
     stream = pool_router.open_stream(create_request("a"), [], 0, is_new, 9, lambda: None)
     load = msgspec.structs.replace(pool_router.leaders[0].load, state="loading", waiting_count=300)
     pipelines = [LedPipeline(0, 1, load), LedPipeline(1, 1, pool_router.leaders[1].load)]
-    pool_router.handle_coordinator_report(
-        ignore_message, CoordinatorReport(pipelines, 1, frozenset())
-    )
+    pool_router.handle_coordinator_report(ignore_message, CoordinatorReport(pipelines, frozenset()))
     pool_router.update_routing(PoolLayout())
     assert stream.pipeline_id == expected_pipeline_id
 

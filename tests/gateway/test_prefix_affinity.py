@@ -34,7 +34,7 @@ def report_loads(router, running_counts):
         )
         for pipeline_id, running_count in enumerate(running_counts)
     ]
-    router.handle_coordinator_report(ignore_message, CoordinatorReport(pipelines, 1, frozenset()))
+    router.handle_coordinator_report(ignore_message, CoordinatorReport(pipelines, frozenset()))
 
 
 @pytest.mark.parametrize(

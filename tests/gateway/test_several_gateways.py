@@ -135,6 +135,6 @@ def test_gateway_without_a_leader_admits_only_during_a_failover(reaches_leader):
     router = Router(MANIFEST, 100)
     report_loads(router, [0])
     router.leaders[0].reported_s -= UNREACHABLE_LEADER_TIMEOUT_S
-    report = CoordinatorReport([], 1, frozenset(), reaches_leader=reaches_leader)
+    report = CoordinatorReport([], frozenset(), reaches_leader=reaches_leader)
     router.handle_coordinator_report(lambda message: None, report)
     assert router.is_admitting != reaches_leader

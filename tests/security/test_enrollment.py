@@ -296,3 +296,15 @@ async def test_expired_coordinator_token_enrolls_only_at_a_coordinators_address(
             request = create_request(known_address, beacon.address_proofs)
             with pytest.raises(RequestRefusedError, match="store is SQLite"):  # the next check
                 await call_with_token(token, tuple, request, object)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/authority-audit.md")
+async def test_revoked_coordinator_cannot_issue_itself_another_name(config, tmp_path):
+    async with open_pool(config) as (node, _):
+        await node.policies.update_policy(node.store, lambda x: x.revoked_nodes.update(c1=2))
+        identity = create_identity("c1-again", "coordinator", "unknown")
+        credentials = issue_credentials(tmp_path, node.state.authority, identity)
+        request, token = CreateToken("worker", ""), None
+        with contextlib.suppress(RequestRefusedError):
+            token = await call_coordinator(node.address, credentials.client_context, request, str)
+    assert token is None

@@ -189,3 +189,10 @@ async def test_rustls_accepts_the_certificate(tmp_path, host, name):
         )
         _, errors = await process.communicate()
     assert request_lines[:1] == [b"GET /requirements.txt HTTP/1.1\r\n"], errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/authority-audit.md")
+def test_authority_permits_no_other_private_address(tmp_path):
+    authority = create_pool_authority().derive_https_authority(["192.168.1.20"])
+    context = create_context(tmp_path, authority, ["192.168.1.1"])
+    assert not is_verified(context, authority.certificate_pem, "192.168.1.1")

@@ -561,7 +561,6 @@ class Coordinator:
         leaders = [leader for leader in self._leaders.values() if leader.is_lease_valid()]
         return CoordinatorReport(
             [leader.describe_load() for leader in leaders],
-            self._workers.count_responsive_sessions(),
             frozenset(
                 name for leader in leaders for name in leader.controller.list_degraded_names()
             ),

@@ -709,7 +709,6 @@ class MemberHealth(Record, frozen=True):
 
 class CoordinatorReport(Message, frozen=True):
     pipelines: list[LedPipeline]
-    worker_count: int
     degraded_nodes: frozenset[str]
     healths: dict[str, MemberHealth] = {}
     missing_layers: frozenset[int] = frozenset()  # whose weights it cannot supply to workers

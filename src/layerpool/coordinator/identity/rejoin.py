@@ -1,7 +1,8 @@
 """Checks a coordinator token on managed etcd, whose quorum may need the enrolling coordinator.
 
 A revocation is committed by a majority of the members. So without the store, a token is accepted
-only if the members that cannot be asked are a minority.
+only if the members that do not answer are a minority, or have all lost their disks. The latter
+delays nothing, since a recovery waits for all members.
 """
 
 from __future__ import annotations
@@ -40,7 +41,7 @@ class RejoinCheck:
     async def has_peer_revoked_token(
         self, token_id: str, address: Address, address_proofs: list[bytes]
     ) -> bool:
-        """Ask all members. Raise `StoreUnavailableError` if a majority may know a revocation.
+        """Ask all members. Raise `StoreUnavailableError` if a silent one may know a revocation.
 
         With a proof of `address`, the member that was there has lost its disk, and knows nothing.
         """
@@ -64,11 +65,11 @@ class RejoinCheck:
             for peer, answer in zip(peers, answers, strict=True)
             if answer is None and self._empty_disk_s.get(peer.address, -math.inf) < oldest_s
         )
-        if 2 * len(silent_names) > len(peers) + 1:
+        if silent_names and 2 * answers.count(None) > len(peers) + 1:
             raise StoreUnavailableError(
                 f"the join token cannot be verified: the store is unavailable, and "
-                f"{', '.join(silent_names)} do not answer; start them at their addresses, or "
-                "restart the other coordinators with --lost-coordinator"
+                f"there is no answer from {', '.join(silent_names)}; start each at its address, "
+                "or restart the other coordinators with --lost-coordinator"
             )
         return False
 

@@ -116,10 +116,6 @@ class WorkerRegistry:
         session = self.sessions.get(name)
         return self.switch_map.get_switch(name, session.registration.switch if session else "")
 
-    def count_responsive_sessions(self) -> int:
-        now_s = get_time_s()
-        return sum(now_s < session.deadline_s for session in self.sessions.values())
-
     def list_reachable_names(self) -> frozenset[str]:
         """Apply the longest report interval to all, so a leader is not the first to miss one."""
         timeout_s = _compute_report_interval_s(len(self.sessions)) + MAX_REPORT_DELAY_S
