@@ -15,7 +15,7 @@ from filelock import FileLock
 
 from layerpool.durability import sync_file
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.batches.lines import Line, LineSplitter, label_line
+from layerpool.gateway.batches.lines import Line, LineSplitter, label_line, parse_envelope
 from layerpool.gateway.batches.upload import check_file_size
 
 READ_BYTES = 2**20
@@ -76,7 +76,8 @@ def replace_results(path: Path, results: Iterable[Result]) -> None:
 def read_prompt_digests(input_path: Path) -> dict[str, str | None]:
     """Return the digest of each line's prompt, by its `custom_id`."""
     check_file_size(input_path.stat().st_size)
-    return {line.custom_id: line.prompt_digest for line in map(label_line, read_lines(input_path))}
+    lines = (label_line(line, parse_envelope(line)) for line in read_lines(input_path))
+    return {line.custom_id: line.prompt_digest for line in lines}
 
 
 def list_verified_ids(path: Path, prompt_digests: Mapping[str, str | None]) -> set[str]:

@@ -8,7 +8,7 @@ import math
 from collections.abc import AsyncIterator
 
 from layerpool.gateway.batches.layout import BatchRecord
-from layerpool.gateway.batches.lines import Line, LineSplitter, label_line
+from layerpool.gateway.batches.lines import Line, LineSplitter, label_line, parse_envelope
 from layerpool.gateway.batches.parts import read_content
 from layerpool.store.interface import DamagedValueError, Store, StoreUnavailableError
 
@@ -45,7 +45,9 @@ async def _read_lines(store: Store, batch: BatchRecord) -> AsyncIterator[Line]:
     def split_data(data: bytes) -> list[Line]:
         """On a thread, its stack is shallower than the upload's, so it accepts the same nesting."""
         return [
-            label_line(line) for line in splitter.split_data(data) if lacks_result(line.line_index)
+            label_line(line, parse_envelope(line))
+            for line in splitter.split_data(data)
+            if lacks_result(line.line_index)
         ]
 
     chunks, data, end_index = read_content(store, batch.input), None, 0

@@ -172,9 +172,9 @@ def parse_envelope(line: Line, envelope_type: type[Envelope] = Envelope) -> Enve
         raise LineError(line.number, f"{str(error)[:200]}; {expected}") from None
 
 
-def label_line(line: Line) -> Line:
+def label_line(line: Line, envelope: Envelope) -> Line:
     """Add `custom_id`, and `prompt_digest` unless the body is invalid."""
-    envelope, digest = parse_envelope(line), None
+    digest = None
     with contextlib.suppress(msgspec.DecodeError, RecursionError):
         fields = msgspec.json.decode(envelope.body, type=_PromptFields)
         digest = hashlib.blake2b(
