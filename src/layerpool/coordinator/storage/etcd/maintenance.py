@@ -152,11 +152,11 @@ class EtcdMaintenance:
         if time.monotonic() < self._next_relief_s:
             return
         disk = await asyncio.to_thread(measure_disk, self._member.process.directory)
-        _, used_bytes = await self._read_sizes()
-        if used_bytes / QUOTA_FRACTIONS["batch_line"] < disk.quota_bytes:
+        if disk.quota_bytes >= MAX_QUOTA_BYTES:
             return
-        self._next_relief_s = time.monotonic() + COMPACTION_INTERVAL_S
-        if disk.quota_bytes < MAX_QUOTA_BYTES:
+        _, used_bytes = await self._read_sizes()
+        if used_bytes >= QUOTA_FRACTIONS["batch_line"] * disk.quota_bytes:
+            self._next_relief_s = time.monotonic() + COMPACTION_INTERVAL_S
             await self._compact_history()
             if len(self._list_wal_files()) > MAX_WAL_COUNT:
                 await self._append_empty_entries(SNAPSHOT_ENTRY_COUNT)
