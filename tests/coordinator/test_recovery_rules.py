@@ -226,3 +226,24 @@ def test_source_among_copies_of_earlier_releases(majority_label, third_label, ex
         log_copy = LogCopy(history, LogPosition(2, 10))
         reports[name] = MemberReport(peers[name], peers, frozenset(), history, False, "1", log_copy)
     assert recovery.select_source(reports) in set(expected_names)
+
+
+@pytest.mark.parametrize("names", ["a", "ab", "abc", "abcde"])
+def test_members_that_lack_space_keep_the_newest_logs_on_a_majority(names):
+    """Even if all redundant copies are deleted at once. An index of 0 is a member without a log."""
+    peers = {name: PeerEntry(PeerIdentity(name, "coordinator", name), None) for name in names}
+    history = History(ClusterIdentity(1, "token", tuple(names)), 1)
+    report = MemberReport(None, peers, frozenset(), None, False, "1", None, failure_count=1)
+    for indexes in itertools.product(range(4), repeat=len(names)):
+        reports = {name: replace(report, entry=peers[name]) for name in names}
+        positions = {name: LogPosition(1, i) for name, i in zip(names, indexes, strict=True) if i}
+        for name, position in positions.items():
+            fields = {"history": history, "copy": LogCopy(history, position)}
+            reports[name] = replace(reports[name], **fields, is_verified=True, lacks_space=True)
+        kept = [positions[x] for x in positions if not recovery.is_copy_redundant(x, reports)]
+        assert sorted(kept) == sorted(positions.values())[-(len(names) // 2 + 1) :]
+        if source_name := recovery.select_source(reports):
+            name = recovery.select_executor(source_name, reports)
+            assert name in (source_name, *(reports.keys() - positions)) or (
+                recovery.is_copy_redundant(name, reports)
+            )

@@ -1,6 +1,7 @@
 """The store's quota follows its disks, and a store that has filled its disk starts."""
 
 import base64
+import contextlib
 import random
 import shutil
 import sqlite3
@@ -10,10 +11,12 @@ import openai
 import pytest
 
 from layerpool.coordinator.storage.etcd.disk_quota import DiskState, select_quota
+from layerpool.coordinator.storage.startup_space import free_startup_space
 from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX
 from layerpool.store.interface import StoreUnavailableError
 from layerpool.store.sqlite import SqliteStore
 from tests.batches.client import create_line, encode_lines
+from tests.coordinator.cluster import Cluster
 from tests.coordinator.command_pool import COMMAND, CommandPool
 from tests.coordinator.test_disk_failures import fill_disk, pool  # noqa: F401
 from tests.coordinator.test_model_change import create_model
@@ -106,18 +109,45 @@ def test_store_that_outputs_have_filled_starts_and_deletes(pool, mount_disk):  #
     pool.wait_until(is_served)
 
 
+async def test_etcd_that_has_filled_all_disks_restarts_with_all_writes(pool, mount_disk):  # noqa: F811
+    cluster, value, keys = Cluster(pool.directory), random.Random(1).randbytes(40_000), []
+    for index in range(3):
+        mount_disk(f"c{index}", 330)
+    try:
+        await cluster.create_pool(3)
+        while all(shutil.disk_usage(cluster.get_directory(x)).free > 10**6 for x in range(3)):
+            with contextlib.suppress(StoreUnavailableError):
+                await cluster.store.commit({(key := f"large/{len(keys):05}"): value})
+                keys.append(key)
+        cluster.kill_nodes(0, 1, 2)
+        for directory in map(cluster.get_directory, range(3)):
+            fill_disk(directory)
+            free_startup_space(directory)  # `Cluster` starts only the node of a coordinator
+            assert shutil.disk_usage(directory).free > 10**6
+        await cluster.start_voters(0, 1, 2)
+        assert any("for lack of space" in cluster.read_log(index) for index in range(3))
+        assert set(keys) <= set(await cluster.store.list_revisions("large/"))
+        assert (await cluster.store.get(keys[-1])).value == value
+        assert await cluster.store.commit(deletes=keys[:100])
+    finally:
+        await cluster.close()
+
+
 @pytest.mark.xfail(strict=True, reason="a recovery of etcd copies its data directory")
-def test_managed_etcd_restarts_on_a_full_disk(pool, mount_disk, tiny_model_path):  # noqa: F811
+def test_lone_etcd_member_restarts_on_a_full_disk(pool, mount_disk, tiny_model_path):  # noqa: F811
     directory = mount_disk("c0", 300)
     pool.start_coordinator(0, tiny_model_path, "--replicated")
     pool.wait_for_log("c0", "Serving at")
     pool.kill_nodes("c0")
+    for path in directory.glob("etcd/member/wal/*.tmp"):  # absent if etcd has run out of space
+        path.unlink()
     (directory / "spare").write_bytes(bytes(10**7))
     fill_disk(directory)
     (directory / "spare").unlink()
     pool.start_coordinator(0, tiny_model_path)
-    pool.wait_until(lambda: any(x in pool.read_log("c0") for x in ("votes", "less than the req")))
-    assert "less than the required" not in pool.read_log("c0")
+    texts = "running the request ledger", "o space left on device"
+    pool.wait_until(lambda: any(text in pool.read_log("c0") for text in texts))
+    assert texts[0] in pool.read_log("c0")
 
 
 async def test_large_deletion_succeeds_on_a_full_disk(mount_disk):

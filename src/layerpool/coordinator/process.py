@@ -39,11 +39,11 @@ from layerpool.coordinator.node import (
 from layerpool.coordinator.service import Coordinator
 from layerpool.coordinator.state import (
     ACCESS_FILE_NAME,
-    SQLITE_FILE_NAME,
     STATE_FILE_NAME,
     AccessFile,
     read_access_file,
 )
+from layerpool.coordinator.storage.startup_space import free_startup_space
 from layerpool.coordinator.storage.store_guard import StoreState
 from layerpool.desktop.discovery import announce_coordinator
 from layerpool.desktop.disk import describe_disk_error
@@ -64,7 +64,6 @@ from layerpool.models.interface import Model
 from layerpool.security.files import write_document
 from layerpool.security.interface import Role
 from layerpool.settings import Address, CoordinatorSettings
-from layerpool.store.sqlite import free_startup_space
 from layerpool.transport.tasks import run_concurrently, run_in_background
 
 FILE_DESCRIPTOR_LIMIT = 65536
@@ -85,7 +84,7 @@ def run_coordinator_process(config: CoordinatorConfig, report_ready: ReadyCallba
     check_mounts(data_directory)
     has_state = os.path.exists(data_directory / STATE_FILE_NAME)
     with lock_data_directory(data_directory):
-        free_startup_space(data_directory / SQLITE_FILE_NAME)
+        free_startup_space(data_directory)
         model = open_or_import_model(
             config.model,
             data_directory,

@@ -9,6 +9,7 @@ padding, then a protobuf record of type, running CRC-32C and data.
 
 from __future__ import annotations
 
+import itertools
 import json
 import os
 import secrets
@@ -20,6 +21,7 @@ from typing import Any, NamedTuple
 
 import google_crc32c
 
+from layerpool.durability import sync_directory
 from layerpool.errors import LayerpoolError
 
 RECENT_ENTRY_COUNT = 10_000
@@ -51,6 +53,7 @@ class LogTail:
     crc: int = 0
     member_id: int = 0
     cluster_id: int = 0
+    snapshot_index: int = 0  # of the last snapshot that the file records
     # The requests in the last entries, without a gap.
     recent_requests: deque[bytes] = field(default_factory=lambda: deque(maxlen=RECENT_ENTRY_COUNT))
 
@@ -149,6 +152,21 @@ def list_log_files(etcd_directory: Path) -> list[Path]:
     return sorted(etcd_directory.glob("member/wal/*.wal"))
 
 
+def delete_obsolete_log_files(etcd_directory: Path) -> None:
+    """Delete the files whose entries all precede the last snapshot, as etcd does with a delay.
+
+    A file's name ends with the index of its first entry.
+    """
+    paths = list_log_files(etcd_directory)
+    snapshot_indexes = (_scan_log_file(path).snapshot_index for path in reversed(paths))
+    snapshot_index = next(filter(None, snapshot_indexes), 0)
+    if any(etcd_directory.glob(f"member/snap/*-{snapshot_index:016x}.snap")):
+        for path, next_path in itertools.pairwise(paths):
+            if int(next_path.stem.partition("-")[2], 16) < snapshot_index:
+                path.unlink()
+                sync_directory(path.parent)  # the remaining files must have no gap
+
+
 def _scan_log_file(path: Path) -> LogTail:
     content = path.read_bytes()
     tail = LogTail()
@@ -188,7 +206,7 @@ def _apply_record(tail: LogTail, record: dict[int, Any]) -> None:
         tail.term, tail.vote = state[1], state[2]
     elif record_type == _SNAPSHOT_RECORD:  # one received from the leader may be past the entries
         snapshot = decode_fields(data)
-        position = LogPosition(snapshot[2], snapshot[1])
+        position, tail.snapshot_index = LogPosition(snapshot[2], snapshot[1]), snapshot[1]
         if position > (tail.position or (0, 0)):
             tail.position = position
             tail.recent_requests.clear()

@@ -37,13 +37,12 @@ from layerpool.store.validation import (
     get_prefix_end,
     validate_commit,
 )
-from layerpool.store.wal_drain import DRAINING_FILE_SUFFIX, finish_drain, start_drain
+from layerpool.store.wal_drain import DRAINING_FILE_SUFFIX, finish_drain
 from layerpool.store.watch import Watch, WatchSet
 
 SCHEMA_VERSION = 2
 MAX_COPY_ATTEMPT_COUNT = 5
 WAL_HEADER_BYTES = 32
-MIN_STARTUP_BYTES = 2**20  # for a coordinator's certificates and its other small files
 OPERATION_TIMEOUT_S = 5.0
 WAL_TRUNCATION_INTERVAL_S = 60.0
 ERROR_LOG_INTERVAL_S = 10.0
@@ -489,19 +488,6 @@ def copy_database_files(path: Path, target_path: Path) -> None:
         if read_version() == version:
             return
     raise LayerpoolError(f"{path} changed during each of {MAX_COPY_ATTEMPT_COUNT} copies")
-
-
-def free_startup_space(path: Path) -> None:
-    """On a full disk, free the space of the closed store's reserve, or else of its WAL."""
-
-    def is_disk_full() -> bool:
-        return path.exists() and shutil.disk_usage(path.parent).free < MIN_STARTUP_BYTES
-
-    if is_disk_full():
-        _add_suffix(path, RESERVE_FILE_SUFFIX).unlink(missing_ok=True)
-    if is_disk_full():
-        start_drain(path)
-    finish_drain(path)
 
 
 def delete_database(path: Path) -> None:

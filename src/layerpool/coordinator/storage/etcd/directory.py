@@ -15,10 +15,17 @@ from layerpool.desktop.disk import check_directory
 from layerpool.errors import LayerpoolError
 from layerpool.security.files import Document, read_document, sync_directory, write_document
 from layerpool.store.etcd_database import CorruptDatabaseError, DatabaseSummary, read_database
-from layerpool.store.etcd_log import CorruptLogError, fork_log, list_log_files, read_log_tail
+from layerpool.store.etcd_log import (
+    CorruptLogError,
+    delete_obsolete_log_files,
+    fork_log,
+    list_log_files,
+    read_log_tail,
+)
 
 REQUIRED_FREE_BYTES = 150_000_000  # etcd preallocates two log files of 64 MB
 WAL_SEGMENT_BYTES = 64_000_000
+COPY_MARGIN_BYTES = REQUIRED_FREE_BYTES - WAL_SEGMENT_BYTES  # a copy already has one of them
 HISTORY_FILE_NAME = "history.json"
 # etcd may apply an entry before it has logged it. A recovery's own entries cover this many.
 MAX_UNLOGGED_ENTRY_COUNT = 2
@@ -89,6 +96,25 @@ class EtcdDirectory:
         self._delete_preallocated_files()
         check_directory(self._path.parent, REQUIRED_FREE_BYTES)
 
+    def has_space_for_copy(self) -> bool:
+        return self._count_free_bytes() >= sum(list_files(self._path).values()) + COPY_MARGIN_BYTES
+
+    def trim_log(self) -> None:
+        """Delete the files that the stopped etcd does not need, if a recovery lacks space."""
+        if not self.has_space_for_copy():
+            self._delete_preallocated_files()
+            with contextlib.suppress(CorruptLogError):  # `inspect_data` decides on damage
+                delete_obsolete_log_files(self._path)
+
+    def discard_for_space(self, required_bytes: int) -> bool:
+        """Delete the data if only that frees `required_bytes`. Return whether it was deleted."""
+        missing_bytes = required_bytes - self._count_free_bytes()
+        if not 0 < missing_bytes <= sum(list_files(self._path).values()):
+            return False
+        self._rename_directory(self._path, self._discarded_path)
+        _delete_directory(self._discarded_path)
+        return True
+
     def begin_replacement(self) -> None:
         self._path.mkdir(mode=0o700, exist_ok=True)
         self._delete_preallocated_files()
@@ -133,6 +159,11 @@ class EtcdDirectory:
             _delete_directory(self._path)
             self._rename_directory(self._previous_path, self._path)
 
+    def _count_free_bytes(self) -> int:
+        """Include the preallocated files, which a replacement deletes."""
+        sizes = (path.stat().st_size for path in self._path.glob("member/wal/*.tmp"))
+        return shutil.disk_usage(self._path.parent).free + sum(sizes)
+
     def _delete_preallocated_files(self) -> None:
         for path in self._path.glob("member/wal/*.tmp"):
             path.unlink()
@@ -140,6 +171,12 @@ class EtcdDirectory:
     def _rename_directory(self, source: Path, target: Path) -> None:
         source.rename(target)
         sync_directory(target.parent)
+
+
+def list_files(directory: Path) -> dict[str, int]:
+    """Return the size of each of etcd's own files, by its path relative to `directory`."""
+    paths = (path for path in directory.glob("member/*/*") if path.suffix != ".tmp")
+    return {path.relative_to(directory).as_posix(): path.stat().st_size for path in paths}
 
 
 def _copy_sparse_file(source: Path, target: Path) -> None:

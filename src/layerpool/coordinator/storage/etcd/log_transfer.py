@@ -6,7 +6,7 @@ import asyncio
 from pathlib import Path
 from typing import TypeVar
 
-from layerpool.coordinator.storage.etcd.directory import REQUIRED_FREE_BYTES
+from layerpool.coordinator.storage.etcd.directory import COPY_MARGIN_BYTES, list_files
 from layerpool.coordinator.storage.etcd.peer_list import PeerList
 from layerpool.coordinator.storage.etcd.recovery import LogCopy, MemberReport
 from layerpool.desktop.disk import check_directory
@@ -33,12 +33,6 @@ class ReadLogFile(Request):
     offset: int
 
 
-def list_files(directory: Path) -> dict[str, int]:
-    """Return the size of each of etcd's own files, by its path relative to `directory`."""
-    paths = (path for path in directory.glob("member/*/*") if path.suffix != ".tmp")
-    return {path.relative_to(directory).as_posix(): path.stat().st_size for path in paths}
-
-
 def read_block(directory: Path, name: str, offset: int) -> bytes:
     if name not in list_files(directory):
         raise EtcdError(f"{directory} has no file {name!r}")
@@ -47,23 +41,31 @@ def read_block(directory: Path, name: str, offset: int) -> bytes:
         return file.read(BLOCK_BYTES)
 
 
-async def download_log(peer_list: PeerList, source: MemberReport, directory: Path) -> None:
+async def _call_source(
+    peer_list: PeerList, source: MemberReport, request: Request, result_type: type[T]
+) -> T:
+    result = await peer_list.call_peer(source.entry.address, request, result_type, BLOCK_TIMEOUT_S)
+    if result is None:
+        raise EtcdError(f"coordinator {source.entry.identity.name} has left the recovery")
+    return result
+
+
+async def list_source_files(peer_list: PeerList, source: MemberReport) -> dict[str, int]:
+    assert source.copy is not None
+    return await _call_source(peer_list, source, ListLogFiles(source.copy), dict[str, int])
+
+
+async def download_log(
+    peer_list: PeerList, source: MemberReport, sizes: dict[str, int], directory: Path
+) -> None:
     """Create `directory` with the files of `source`. They are neither verified nor durable."""
     assert source.copy is not None
-
-    async def call_source(request: Request, result_type: type[T]) -> T:
-        address = source.entry.address
-        result = await peer_list.call_peer(address, request, result_type, BLOCK_TIMEOUT_S)
-        if result is None:
-            raise EtcdError(f"coordinator {source.entry.identity.name} has left the recovery")
-        return result
-
-    sizes = await call_source(ListLogFiles(source.copy), dict[str, int])
-    check_directory(directory.parent, REQUIRED_FREE_BYTES + sum(sizes.values()))
+    check_directory(directory.parent, COPY_MARGIN_BYTES + sum(sizes.values()))
     directory.mkdir(mode=0o700)
     for name, size_bytes in sizes.items():
         (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         with (directory / name).open("wb") as file:
             for offset in range(0, size_bytes, BLOCK_BYTES):
-                block = await call_source(ReadLogFile(source.copy, name, offset), bytes)
+                request = ReadLogFile(source.copy, name, offset)
+                block = await _call_source(peer_list, source, request, bytes)
                 await asyncio.to_thread(file.write, block)

@@ -154,12 +154,17 @@ class EtcdMaintenance:
         disk = await asyncio.to_thread(measure_disk, self._member.process.directory)
         if disk.quota_bytes >= MAX_QUOTA_BYTES:
             return
-        _, used_bytes = await self._read_sizes()
-        if used_bytes >= QUOTA_FRACTIONS["batch_line"] * disk.quota_bytes:
-            self._next_relief_s = time.monotonic() + COMPACTION_INTERVAL_S
-            await self._compact_history()
-            if len(self._list_wal_files()) > MAX_WAL_COUNT:
-                await self._append_empty_entries(SNAPSHOT_ENTRY_COUNT)
+        file_bytes, _ = await self._read_sizes()
+        if file_bytes < QUOTA_FRACTIONS["batch_line"] * disk.quota_bytes:
+            return
+        self._next_relief_s = time.monotonic() + COMPACTION_INTERVAL_S
+        await self._compact_history()
+        if len(self._list_wal_files()) > MAX_WAL_COUNT:
+            await self._append_empty_entries(SNAPSHOT_ENTRY_COUNT)
+        file_bytes, used_bytes = await self._read_sizes()
+        if file_bytes > max(2 * used_bytes, disk.quota_bytes / 2) and await self._can_defragment():
+            async with self._lock_defragmentation():  # a recovery copies the free pages too
+                await self._defragment_database()
 
     async def _clear_alarms(self) -> None:
         """Clear those of all members: ids change at a rejoin, and a full member raises its own."""
@@ -204,7 +209,8 @@ class EtcdMaintenance:
     async def _defragment_database(self) -> None:
         file_bytes, used_bytes = await self._read_sizes()
         data_directory = self._member.process.directory.parent
-        await asyncio.to_thread(check_directory, data_directory, used_bytes + WAL_SEGMENT_BYTES)
+        margin_bytes = min(used_bytes, WAL_SEGMENT_BYTES)  # for the entries that arrive meanwhile
+        await asyncio.to_thread(check_directory, data_directory, used_bytes + margin_bytes)
         await self._transfer_leadership()
         start_s = time.monotonic()
         self._member.is_defragmenting = True

@@ -23,15 +23,18 @@ from layerpool.coordinator.storage.beacon import Beacon
 from layerpool.coordinator.storage.etcd.admin import EtcdAdmin
 from layerpool.coordinator.storage.etcd.append_stream import reset_stalled_stream_forever
 from layerpool.coordinator.storage.etcd.directory import (
+    COPY_MARGIN_BYTES,
+    REQUIRED_FREE_BYTES,
     EtcdDirectory,
     Inspection,
+    list_files,
 )
 from layerpool.coordinator.storage.etcd.integrity import wait_until_damaged
 from layerpool.coordinator.storage.etcd.log_transfer import (
     ListLogFiles,
     ReadLogFile,
     download_log,
-    list_files,
+    list_source_files,
     read_block,
 )
 from layerpool.coordinator.storage.etcd.majority import MajorityClient, Membership
@@ -51,6 +54,7 @@ from layerpool.coordinator.storage.etcd.recovery import (
     can_join,
     extend_history,
     get_intact_copies,
+    is_copy_redundant,
     is_log_contained,
     is_majority,
     is_recovery_outdated,
@@ -112,6 +116,7 @@ class EtcdMember:
         self._membership: Membership | None = None  # of the cluster that the store may use
         self._history: History | None = None  # of the etcd directory
         self._inspection = Inspection()  # of the data at the latest stop, until it is replaced
+        self._lacks_space = False
         self._verified_copy: LogCopy | None = None
         self._stop_id: str | None = None
         self._failure_count = 0  # excludes joins, which also fail if the cluster's source does
@@ -244,6 +249,7 @@ class EtcdMember:
             self._peer_list.get_revoked_certificates(),
             self._verified_copy is not None and self._verified_copy == self._inspection.copy,
             dict(self._peer_list.file.join_counts),
+            self._lacks_space,
         )
 
     async def _poll_peers(self) -> dict[str, MemberReport]:
@@ -304,13 +310,14 @@ class EtcdMember:
         previous_reports = None
         try:
             while True:
+                self._lacks_space = not await asyncio.to_thread(self._directory.has_space_for_copy)
                 reports = await self._poll_peers()
                 self._next_join_count = self._peer_list.get_next_join_count(*reports.values())
                 live_reports = [report for report in reports.values() if report.has_quorum]
                 self._is_joining = bool(live_reports)
                 if live_reports:
                     live_report = max(live_reports, key=lambda item: len(item.get_enrolled_names()))
-                    if await self._join_cluster(live_report):
+                    if await self._join_cluster(live_report, reports):
                         return
                     await asyncio.sleep(CHECK_INTERVAL_S)
                     continue
@@ -349,6 +356,16 @@ class EtcdMember:
             self._log_warning(
                 f"the etcd data is corrupt, so another copy must replace it: {damage}"
             )
+        else:
+            await asyncio.to_thread(self._directory.trim_log)
+
+    async def _free_space(self, required_bytes: int, reports: dict[str, MemberReport]) -> None:
+        """Give up this member's data for `required_bytes`, if a majority of others has it all."""
+        if is_copy_redundant(self._name, reports) and await asyncio.to_thread(
+            self._directory.discard_for_space, required_bytes
+        ):
+            logger.warning("deleted this member's etcd data for lack of space; a majority has it")
+            self._inspection, self._history = Inspection(), None
 
     def _exclude_failing_members(self, reports: dict[str, MemberReport]) -> dict[str, MemberReport]:
         """Return `reports` without the failing members that are declared lost.
@@ -441,13 +458,16 @@ class EtcdMember:
         self, source: MemberReport, reports: dict[str, MemberReport]
     ) -> None:
         """Recover the cluster like `_recover_cluster`, from a download of the log of `source`."""
-        copy, own_copy = source.copy, self._inspection.copy
-        assert copy is not None and own_copy is not None
+        copy = source.copy
+        assert copy is not None
         name = source.entry.identity.name
         logger.info("recovering etcd from the log of %s, which cannot start it", name)
         self._stop_id = self._membership = None
+        sizes = await list_source_files(self._peer_list, source)
+        await self._free_space(sum(sizes.values()) + COPY_MARGIN_BYTES, reports)
+        own_copy = self._inspection.copy
         await asyncio.to_thread(self._directory.begin_replacement)
-        await download_log(self._peer_list, source, self.process.directory)
+        await download_log(self._peer_list, source, sizes, self.process.directory)
         inspection = await asyncio.to_thread(self._directory.inspect_data, copy.history.cluster)
         if inspection.damage or not inspection.copy or inspection.copy.position != copy.position:
             raise EtcdError(f"the download differs from the log of {name}: {inspection.damage}")
@@ -455,8 +475,12 @@ class EtcdMember:
         history = extend_history(copy, reports, secrets.token_hex(8))
         await self._starter.start_alone(history.cluster.cluster_token, is_recovery=True)
         self._history = history
-        self._is_previous_log_contained = is_log_contained(self._name, own_copy, history)
         self._uncommitted_lost_ids = select_lost_ids(source, reports)
+        if own_copy is None:  # other members may give up their data for this copy
+            self._is_previous_log_contained = False
+            await self._commit_recovery()
+        else:
+            self._is_previous_log_contained = is_log_contained(self._name, own_copy, history)
 
     async def _commit_recovery(self) -> None:
         """Call it before the recovered cluster acknowledges anything, or has a second member."""
@@ -478,7 +502,9 @@ class EtcdMember:
         file.join_counts[self._name] = self._next_join_count
         await self._peer_list.expire_lost_option()
 
-    async def _join_cluster(self, live_report: MemberReport) -> bool:
+    async def _join_cluster(
+        self, live_report: MemberReport, reports: dict[str, MemberReport]
+    ) -> bool:
         """Replace this coordinator's member by a learner, and promote it once it has caught up."""
         history, url = live_report.history, get_client_url(live_report.entry.address)
         assert history is not None
@@ -509,6 +535,8 @@ class EtcdMember:
                 "and restart; until then this coordinator keeps its log and does not vote"
             )
             return False
+        required_bytes = REQUIRED_FREE_BYTES + int((await self._admin.get_status(url))["dbSize"])
+        await self._free_space(required_bytes, reports | {self._name: own_report})
         self._directory.check_free_space()
         self._stop_id = None
         await asyncio.to_thread(self._directory.begin_replacement)

@@ -68,6 +68,7 @@ class MemberReport(msgspec.Struct, frozen=True):
     revoked_certificates: RevokedCertificates = RevokedCertificates()
     is_verified: bool = False  # `copy` was selected for a recovery, and no database contradicts it
     join_counts: dict[str, int] = {}  # as in `MemberFile`
+    lacks_space: bool = False  # for a copy of its data, while it is stopped
 
     def get_enrolled_names(self) -> set[str]:
         return {
@@ -218,9 +219,37 @@ def select_executor(source_name: str, reports: Mapping[str, MemberReport]) -> st
     source = reports[source_name]
     if not (source.failure_count and source.is_verified):
         return source_name
-    names = source.get_enrolled_names() & reports.keys()
-    names = {name for name in names if reports[name].copy and can_join(reports[name], source)}
-    return max(names | {source_name}, key=lambda name: _get_preference(name, reports))
+
+    def can_execute(name: str) -> bool:
+        report = reports[name]
+        has_state = report.copy or report.get_enrolled_names() == source.get_enrolled_names()
+        has_space = not report.lacks_space or is_copy_redundant(name, reports)
+        return bool(has_state) and has_space and can_join(report, source)
+
+    names = set(filter(can_execute, source.get_enrolled_names() & reports.keys() - {source_name}))
+    if not source.lacks_space:
+        names = {name for name in names if reports[name].copy} | {source_name}
+    names = {name for name in names if not reports[name].lacks_space} or names or {source_name}
+    return max(names, key=lambda name: _get_preference(name, reports))
+
+
+def is_copy_redundant(name: str, reports: Mapping[str, MemberReport]) -> bool:
+    """Return whether a majority has all of the intact log of `name`, without that member.
+
+    Of two equal stopped logs only the greater name counts, so they cannot vouch for each other.
+    """
+    copies = get_intact_copies(reports)
+    if (own := copies.get(name)) is None or own.position is None:
+        return False
+
+    def has_log(other_name: str) -> bool:
+        report, copy = reports[other_name], copies.get(other_name)
+        if copy and copy.position and copy.history.cluster == own.history.cluster:
+            return (copy.position, other_name) > (own.position, name)
+        history = report.history if copy or report.has_quorum else None
+        return history is not None and is_log_contained(name, own, history)
+
+    return is_majority(set(filter(has_log, reports)), reports[name].get_enrolled_names())
 
 
 def _get_preference(name: str, reports: Mapping[str, MemberReport]) -> tuple[int, list[int], str]:
