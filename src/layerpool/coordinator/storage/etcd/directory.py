@@ -7,6 +7,7 @@ import itertools
 import logging
 import os
 import shutil
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +26,7 @@ from layerpool.store.etcd_log import (
 
 REQUIRED_FREE_BYTES = 150_000_000  # etcd preallocates two log files of 64 MB
 WAL_SEGMENT_BYTES = 64_000_000
-COPY_MARGIN_BYTES = REQUIRED_FREE_BYTES - WAL_SEGMENT_BYTES  # a copy already has one of them
+GROWTH_BYTES = REQUIRED_FREE_BYTES - 2 * WAL_SEGMENT_BYTES  # of the database, during a start
 HISTORY_FILE_NAME = "history.json"
 # etcd may apply an entry before it has logged it. A recovery's own entries cover this many.
 MAX_UNLOGGED_ENTRY_COUNT = 2
@@ -97,7 +98,8 @@ class EtcdDirectory:
         check_directory(self._path.parent, REQUIRED_FREE_BYTES)
 
     def has_space_for_copy(self) -> bool:
-        return self._count_free_bytes() >= sum(list_files(self._path).values()) + COPY_MARGIN_BYTES
+        copy_bytes = sum(list_files(self._path).values())
+        return self._count_free_bytes() >= copy_bytes + WAL_SEGMENT_BYTES + GROWTH_BYTES
 
     def trim_log(self) -> None:
         """Delete the files that the stopped etcd does not need, if a recovery lacks space."""
@@ -114,6 +116,21 @@ class EtcdDirectory:
         self._rename_directory(self._path, self._discarded_path)
         _delete_directory(self._discarded_path)
         return True
+
+    @contextlib.contextmanager
+    def keep_growth_space(self) -> Iterator[None]:
+        """Keep a starting etcd from preallocating its next log file in the database's last space.
+
+        Without that file, it runs until its present one is full, and then rejoins.
+        """
+        path = self._path / "member/wal/0.tmp"
+        if shutil.disk_usage(self._path).free < WAL_SEGMENT_BYTES + GROWTH_BYTES:
+            path.mkdir()  # so etcd cannot open a file of that name
+        try:
+            yield
+        finally:
+            if path.is_dir():
+                path.rmdir()
 
     def begin_replacement(self) -> None:
         self._path.mkdir(mode=0o700, exist_ok=True)

@@ -6,7 +6,7 @@ import asyncio
 from pathlib import Path
 from typing import TypeVar
 
-from layerpool.coordinator.storage.etcd.directory import COPY_MARGIN_BYTES, list_files
+from layerpool.coordinator.storage.etcd.directory import GROWTH_BYTES, list_files
 from layerpool.coordinator.storage.etcd.peer_list import PeerList
 from layerpool.coordinator.storage.etcd.recovery import LogCopy, MemberReport
 from layerpool.desktop.disk import check_directory
@@ -60,7 +60,7 @@ async def download_log(
 ) -> None:
     """Create `directory` with the files of `source`. They are neither verified nor durable."""
     assert source.copy is not None
-    check_directory(directory.parent, COPY_MARGIN_BYTES + sum(sizes.values()))
+    check_directory(directory.parent, GROWTH_BYTES + sum(sizes.values()))
     directory.mkdir(mode=0o700)
     for name, size_bytes in sizes.items():
         (directory / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)

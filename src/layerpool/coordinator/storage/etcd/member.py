@@ -23,7 +23,7 @@ from layerpool.coordinator.storage.beacon import Beacon
 from layerpool.coordinator.storage.etcd.admin import EtcdAdmin
 from layerpool.coordinator.storage.etcd.append_stream import reset_stalled_stream_forever
 from layerpool.coordinator.storage.etcd.directory import (
-    COPY_MARGIN_BYTES,
+    GROWTH_BYTES,
     REQUIRED_FREE_BYTES,
     EtcdDirectory,
     Inspection,
@@ -464,16 +464,17 @@ class EtcdMember:
         logger.info("recovering etcd from the log of %s, which cannot start it", name)
         self._stop_id = self._membership = None
         sizes = await list_source_files(self._peer_list, source)
-        await self._free_space(sum(sizes.values()) + COPY_MARGIN_BYTES, reports)
+        await self._free_space(sum(sizes.values()) + GROWTH_BYTES, reports)
         own_copy = self._inspection.copy
         await asyncio.to_thread(self._directory.begin_replacement)
         await download_log(self._peer_list, source, sizes, self.process.directory)
         inspection = await asyncio.to_thread(self._directory.inspect_data, copy.history.cluster)
         if inspection.damage or not inspection.copy or inspection.copy.position != copy.position:
             raise EtcdError(f"the download differs from the log of {name}: {inspection.damage}")
-        await asyncio.to_thread(fork_log, self.process.directory)
         history = extend_history(copy, reports, secrets.token_hex(8))
-        await self._starter.start_alone(history.cluster.cluster_token, is_recovery=True)
+        with self._directory.keep_growth_space():  # first: the fork makes the last file sparse
+            await asyncio.to_thread(fork_log, self.process.directory)
+            await self._starter.start_alone(history.cluster.cluster_token, is_recovery=True)
         self._history = history
         self._uncommitted_lost_ids = select_lost_ids(source, reports)
         if own_copy is None:  # other members may give up their data for this copy
