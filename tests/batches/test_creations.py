@@ -68,6 +68,14 @@ async def test_repeat_of_a_proxy_creates_once_on_any_gateway(user, create_object
     assert {item.id for item in objects} == {*await create_object.list_ids()} == {objects[0].id}
 
 
+async def test_id_of_a_client_precedes_that_of_its_proxy(create_object):
+    ids = []
+    for index, client_id in enumerate("aba"):
+        headers = {"Idempotency-Key": client_id, "X-Proxy-Request-Id": str(index)} | RETRY_HEADERS
+        ids.append((await create_object(extra_headers=headers)).id)
+    assert ids[0] == ids[2] != ids[1]
+
+
 async def test_separate_calls_create_separate_objects(create_object, gateway, monkeypatch):
     await create_object(extra_headers=PROXY_HEADERS)
     await create_object(extra_headers={"X-Proxy-Request-Id": "2"})

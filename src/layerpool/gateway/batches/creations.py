@@ -19,8 +19,7 @@ from layerpool.gateway.batches.layout import CREATION_PREFIX, BatchRecord, Call,
 from layerpool.store.interface import Store
 
 RETRY_COUNT_HEADER = "X-Stainless-Retry-Count"  # of the openai packages, which send no id
-PROXY_REQUEST_ID_HEADER = "X-Proxy-Request-Id"
-MAX_PROXY_REQUEST_ID_LENGTH = 128
+CLIENT_ID_HEADER, PROXY_ID_HEADER = "Idempotency-Key", "X-Proxy-Request-Id"
 REPEAT_WINDOW_S = 1800.0  # the openai packages make three attempts of up to 600 s
 
 Record = TypeVar("Record", BatchRecord, FileRecord)
@@ -34,14 +33,16 @@ class Writes(NamedTuple):
 
 def describe_call(request: web.Request, parameters: object, arrival_unix_s: float) -> Call:
     digest = hashlib.blake2b(msgspec.msgpack.encode(parameters), digest_size=16).digest()
-    proxy_id = ascii(request.headers.get(PROXY_REQUEST_ID_HEADER, ""))[1:-1]
-    is_retry = request.headers.get(RETRY_COUNT_HEADER, "0") != "0"
-    return Call(digest, arrival_unix_s, proxy_id[:MAX_PROXY_REQUEST_ID_LENGTH], is_retry)
+    headers = request.headers
+    call_id = headers.get(CLIENT_ID_HEADER) or headers.get(PROXY_ID_HEADER, "")
+    id_digest = hashlib.blake2b(ascii(call_id).encode(), digest_size=16).hexdigest()
+    is_retry = headers.get(RETRY_COUNT_HEADER, "0") != "0" and not headers.get(CLIENT_ID_HEADER)
+    return Call(digest, arrival_unix_s, id_digest if call_id else "", is_retry)
 
 
 def _is_same_call(call: Call, stored: Call) -> bool:
     age_s = call.arrival_unix_s - stored.arrival_unix_s
-    has_same_id = bool(call.proxy_request_id) and call.proxy_request_id == stored.proxy_request_id
+    has_same_id = bool(call.id_digest) and call.id_digest == stored.id_digest
     is_overtaken = stored.is_retry and age_s < 0  # by its own retry
     is_repeated = has_same_id or is_overtaken or (call.is_retry and age_s < REPEAT_WINDOW_S)
     return call.digest == stored.digest and is_repeated

@@ -58,8 +58,8 @@ class Call(msgspec.Struct, frozen=True, array_like=True):
 
     digest: bytes  # of its parameters and its content
     arrival_unix_s: float
-    proxy_request_id: str  # empty without a proxy
-    is_retry: bool
+    id_digest: str  # of the id from its client or its proxy; empty without one
+    is_retry: bool  # its client has sent it before, without an id
 
 
 class FileRecord(msgspec.Struct, frozen=True, kw_only=True):
