@@ -1,5 +1,6 @@
 import asyncio
 import json
+import time
 
 import openai
 import pytest
@@ -13,7 +14,7 @@ from layerpool.store.capacity import QUOTA_FRACTIONS
 from tests.batches.client import check_answers, create_line, create_lines, encode_lines
 from tests.gateway.events import read_json
 from tests.gateway.fakes import FakeBackend, FakeModel, get_expected_text, wait_until
-from tests.gateway.key_client import count_open_streams
+from tests.gateway.key_client import count_open_streams, wait_for_result
 from tests.gateway.test_answers import REASONING_TEMPLATE, start_scripted  # noqa: F401
 
 MESSAGES = [{"role": "user", "content": "hi"}]
@@ -128,6 +129,21 @@ async def test_the_window_ignores_the_wall_clock(user, store, monkeypatch):
     await asyncio.sleep(0.3)
     assert (await user.sdk.batches.retrieve(batch.id)).status == "in_progress"
     await check_early_end(user, batch, store, "expired", "batch_expired")
+
+
+async def test_a_restart_after_a_clock_jump_keeps_the_window(
+    user, gateway, start_gateway, store, monkeypatch
+):
+    batch = await start_blocked_batch(user)
+    monkeypatch.setattr(FakeBackend, "get_unix_time_s", lambda _: time.time() + 10**8)
+
+    async def has_recorded_jump():
+        return (await read_batch(store, user.key.key_id, batch.id)).clock_jump_s > 0
+
+    await wait_for_result(has_recorded_jump, True)
+    await gateway.kill()
+    user.select_gateway(await start_gateway())
+    assert len((await user.read_results(batch))[1]) == 203
 
 
 async def test_the_window_includes_the_time_without_a_coordinator(

@@ -20,6 +20,7 @@ from tests.coordinator.cluster import Cluster
 from tests.coordinator.command_pool import COMMAND, CommandPool
 from tests.coordinator.test_disk_failures import fill_disk, pool  # noqa: F401
 from tests.coordinator.test_model_change import create_model
+from tests.known_issues import expect_failure
 
 pytestmark = pytest.mark.multiprocess
 
@@ -133,7 +134,7 @@ async def test_etcd_that_has_filled_all_disks_restarts_with_all_writes(pool, mou
         await cluster.close()
 
 
-@pytest.mark.xfail(strict=True, reason="a recovery of etcd copies its data directory")
+@expect_failure("a recovery of etcd copies its data directory, and no majority has another")
 def test_lone_etcd_member_restarts_on_a_full_disk(pool, mount_disk, tiny_model_path):  # noqa: F811
     directory = mount_disk("c0", 300)
     pool.start_coordinator(0, tiny_model_path, "--replicated")

@@ -121,6 +121,7 @@ class BatchRecord(msgspec.Struct, frozen=True, kw_only=True):
     saved_indexes: list[int] = []  # whose results were the last to be stored
     # On the ledger's uptime clock: the end of its window, and once it has ended, of its retention.
     deadline_s: float | None = None
+    clock_jump_s: float = 0.0  # the sum of the wall clock's jumps that a ledger has seen
     # The time for the chat template, so that a line's prompt is the same in each attempt.
     created_unix_s: float
     utc_offset_s: int | None = None  # None: that of the coordinator that prepares the line

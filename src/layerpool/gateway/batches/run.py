@@ -34,6 +34,7 @@ from layerpool.protocol.ledger import Failure, RequestPhase
 COLLECTION_INTERVAL_S = 0.1
 SAVE_INTERVAL_S = 1.0
 MEMORY_POLL_INTERVAL_S = 0.5
+MIN_CLOCK_JUMP_S = 5.0
 OPEN_STEP_LINE_COUNT = 256
 MAX_UNSAVED_LINE_COUNT = 512
 MAX_FINISHED_LINE_COUNT = 512  # whose results are not written; the admissions then pause
@@ -90,9 +91,8 @@ class BatchRun:
         self._lines: dict[int, _StartedLine] = {}  # by index
         self._required_counts: dict[int, int] = {}  # of the lines that wait for memory, by index
         self._finished_count = 0  # of `_lines`, as last counted
-        # The wall clock counts the time without a ledger. Its later steps have no effect.
-        elapsed_s = registry.context.backend.get_unix_time_s() - batch.created_unix_s
-        remaining_s = batch.window_s - max(elapsed_s, 0)
+        # Only the wall clock counts the time without a ledger.
+        remaining_s = batch.window_s - max(self._measure_elapsed_s(), 0)
         if batch.deadline_s is not None:
             remaining_s = min(remaining_s, batch.deadline_s - self._clock.uptime_s)
         self._expiry_boot_s = get_boot_time_s() + remaining_s
@@ -114,6 +114,17 @@ class BatchRun:
             await self._end_lines(ending[1])
         writer.end_batch(self._get_ticket().cancelling_unix_s)
         await self._service.wait_for_commit()
+
+    def _measure_elapsed_s(self) -> float:
+        batch, now_s = self._writer.batch, self._registry.context.backend.get_unix_time_s()
+        return now_s - batch.clock_jump_s - batch.created_unix_s
+
+    def _record_clock_jump(self) -> None:
+        """Keep a jump of the wall clock from changing the window of a later `BatchRun`."""
+        batch = self._writer.batch
+        elapsed_s = batch.window_s - (self._expiry_boot_s - get_boot_time_s())
+        if abs(jump_s := self._measure_elapsed_s() - elapsed_s) > MIN_CLOCK_JUMP_S:
+            self._writer.update_batch(clock_jump_s=batch.clock_jump_s + jump_s)
 
     def _find_ending(self) -> tuple[BatchStatus, Failure] | None:
         """Return why the lines without a result will get none. Each of these causes persists."""
@@ -171,6 +182,7 @@ class BatchRun:
                 await self._write_results(lines[:MAX_COLLECTED_LINE_COUNT])
                 if get_time_s() - saved_s >= SAVE_INTERVAL_S:
                     saved_s = get_time_s()
+                    self._record_clock_jump()
                     reason = self._find_wait_reason()
                     if reason != writer.batch.wait_reason:
                         writer.update_batch(wait_reason=reason)
