@@ -94,7 +94,10 @@ Both runs exited with 1. The final run has 85,661 calls, 6,555 streams and 24,08
 | Four streams at that limit, in seed 9 | One was on a coordinator that was cut off for 20 s, whose slots end after 8 s. | A stream's interval ends at a gap above 8 s. |
 | A completed batch lacks results, and its key's usage differs at two audits, in seed 10 | The batch ended while the backup command ran. Its download then came from the restored pool, in which it was unfinished, as documented. The check gave that batch up, so its results and usage are unverified. | After a restore, the client waits for the end again. |
 
-After these corrections only the three affected faults ran again, without a report. The whole check was not repeated, and no other tester has read the corrections.
+After these corrections only the three affected faults ran again, without a report. The whole check was not repeated, and no other tester had read the corrections.
+
+Another model read them later. The first and the third check no less than before. The second ignored the whole rest of a stream after a gap; it now ignores only the tokens
+of the grants that the stream may still have had.
 
 ## Does the check notice a bug?
 

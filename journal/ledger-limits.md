@@ -31,6 +31,9 @@ an acknowledgement from a gateway that may be frozen. So usage can exceed the ne
 in proportion would cut every answer; this cuts as few as possible. A background response waits for the next day instead of ending with `length`, because
 its `max_tokens` is part of its stored result.
 
+That blinded two checks in `tests/promises`, which found leaked reservations by lowering a key's limit to a few tokens. They now first read the key's free tokens
+from a response's `max_output_tokens`, under a limit that ends no reservation.
+
 ## The day
 
 | Rule | Fails when |

@@ -35,9 +35,13 @@ tests/simulation/test_full_link.py keeps its 41 runs, since fewer seeds or a sho
   figures with three hash seeds and three SIMD levels of numpy. So only a change of the code changes their results.
 - **Slow machines.** About 400 test runs with real processes passed with a quarter to an eighth of their usual cores.
 
-## Two false alarms of the ledger's checker (open)
+## Two false alarms of the ledger's checker
 
 - `python -m tests.simulation --limits --replay 627` on b6cd5673 reports a token beyond its grant. One commit held a larger grant and the request's cancellation, which the checker
   allows only for a deletion. No client got the token.
 - With a gateway's kill aimed at an admission, one of 36 runs reported a lost reservation of a request whose id was never confirmed. The checker had recorded it as confirmed,
   probably from the state that precedes the upload of a record in several parts. None of 500 seeds with random faults reaches that exemption.
+
+Both were the checker's errors. It now takes the grants of a request that has ended from the committed transactions, which also replaces the unbounded
+exemption for deleted requests; seed 627 of 0.5.0 passes with that. The guess about the second was right: the state before an upload is a deleted one without a pending id.
+`test_request_whose_gateway_dies_at_its_admission_may_lose_its_reservation` raised the alarm in 4 of 4 seeds, and raises none since.

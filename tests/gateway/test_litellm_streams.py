@@ -4,7 +4,9 @@ import asyncio
 import re
 
 import pytest
+from msgspec.structs import replace
 
+from layerpool.errors import PromptTooLargeError
 from layerpool.gateway.event_stream import KEEP_ALIVE_INTERVAL_S
 from tests.gateway.events import read_events
 from tests.gateway.fakes import get_expected_text, get_expected_token, wait_until
@@ -106,6 +108,19 @@ async def test_litellm_raises_an_error_for_a_cut_stream(gateway, open_stream, ap
     await gateway.stop()
     with pytest.raises(LitellmError, match=CUT_ERROR):
         await reader
+
+
+@pytest.mark.parametrize("api", CHAT_APIS)
+@pytest.mark.parametrize("is_memory_short", [False, True])
+async def test_litellm_recognizes_a_context_error(gateway, open_stream, api, is_memory_short):
+    """Its `context_window_fallbacks` depend on that."""
+    if is_memory_short:
+        gateway.backend.refusal = PromptTooLargeError("the pool's memory holds 5 tokens")
+    else:
+        gateway.model.manifest = replace(gateway.model.manifest, max_context_tokens=5)
+    with pytest.raises(LitellmError, match="ContextWindowExceededError"):
+        async with open_stream(api):
+            pass
 
 
 LOGPROBS = {"logprobs": True, "top_logprobs": 5}

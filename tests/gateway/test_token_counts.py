@@ -7,7 +7,7 @@ import aiohttp
 import msgspec
 import pytest
 
-from layerpool.gateway.bodies import MAX_BODY_BYTES
+from layerpool.gateway.bodies import MAX_BODY_BYTES, MAX_NESTING_DEPTH
 from tests.gateway.conftest import create_session
 from tests.gateway.events import read_json
 from tests.gateway.fakes import wait_until
@@ -82,6 +82,53 @@ async def test_count_generates_no_rest_of_a_previous_response(gateway, session):
     assert len(gateway.backend.streams) == 1
 
 
+async def test_tokens_beyond_the_context_are_decoded_up_to_a_size(
+    start_scripted,  # noqa: F811
+    session,
+    monkeypatch,
+):
+    gateway, text = await start_scripted("b", "byte_level"), "€" * 3000
+    body = {"prompt": text, "add_special_tokens": False, "return_token_strs": False}
+    body["continue_final_message"] = False
+    tokens = (await read_json(session.post(f"{gateway.url}/tokenize", json=body)))["tokens"]
+    assert len(tokens) > gateway.model.manifest.max_context_tokens
+    url, body = f"{gateway.url}/detokenize", {"tokens": tokens}
+    assert await read_json(session.post(url, json=body)) == {"prompt": text}
+    monkeypatch.setattr("layerpool.gateway.endpoints.tokenization.MAX_TEXT_BYTES", 8999)
+    assert (await read_json(session.post(url, json=body), 400))["error"]["param"] == "tokens"
+
+
+@pytest.mark.parametrize("depth", [MAX_NESTING_DEPTH - 5, 400, 960])
+@pytest.mark.parametrize("brackets", [("[", "]"), ('{"a":', "}")])
+@pytest.mark.parametrize(
+    ("path", "template"),
+    [
+        ("responses", '{"input":"a","tools":[{"type":"function","name":"f","other":%s}]}'),
+        (
+            "responses",
+            '{"input":"a","tools":[{"type":"function","name":"f","parameters":{"a":%s}}]}',
+        ),
+        ("responses", '{"input":"a","text":{"format":{"type":"text","other":%s}}}'),
+        ("responses/input_tokens", '{"input":"a","chat_template_kwargs":{"a":%s}}'),
+        ("chat/completions", '{"messages":[{"role":"user","content":"a"}],"user":%s}'),
+    ],
+)
+async def test_nested_field_gets_an_answer_or_a_400(
+    start_scripted,  # noqa: F811
+    session,
+    path,
+    template,
+    brackets,
+    depth,
+):
+    gateway = await start_scripted("b", "byte_level")
+    body = template % (brackets[0] * depth + '"[{"' + brackets[1] * depth)
+    async with session.post(f"{gateway.url}/v1/{path}", data=body) as response:
+        assert response.status in (200, 400)
+        is_too_deep = "levels of arrays and objects" in await response.text()
+    assert is_too_deep == (depth > MAX_NESTING_DEPTH)
+
+
 async def test_prompt_beyond_the_context_is_counted(gateway, session):
     result = await read_json(session.post(f"{gateway.url}/tokenize", json={"prompt": "a" * 5000}))
     assert result["count"] == 5000
@@ -97,7 +144,6 @@ async def test_prompt_beyond_the_context_is_counted(gateway, session):
         ("tokenize", {"messages": MESSAGES, "add_special_tokens": True}, "add_special_tokens"),
         ("detokenize", {"tokens": [-1]}, "tokens"),
         ("detokenize", {"tokens": [2**70]}, "tokens"),
-        ("detokenize", {"tokens": [1] * 2001}, "tokens"),
         ("v1/responses/input_tokens", {"input": "a" * 64001}, "input"),
         *((path, {"model": "a" * MAX_BODY_BYTES}, "body") for path in BODIES),
     ],

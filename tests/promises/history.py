@@ -120,6 +120,7 @@ class LimitedKey(msgspec.Struct):
     requests: list[Request] = []
     stored_counts: tuple[int, int, int] = (0, 0, 0)  # as in `KeyUsage`
     probe_result: int | str | None = None  # the token count or error code of a last request
+    reserved_count: int | str = 0  # or an error code, before the probe lowers its limit
     background_exchange: Exchange | None = None  # its `ending` is done if its body has arrived
     response_id: str | None = None
     response_usage: dict | None = None

@@ -49,6 +49,8 @@ def list_answer_problems(key):
         yield f"{key.response_id} did not finish"
     elif key.response_id and key.background_exchange.ending == "done" and key.poll_count > 1:
         yield f"{key.response_id} had a body, but did not finish without a poll"
+    if key.reserved_count:
+        yield f"the idle key has reserved tokens: {key.reserved_count}"
     if key.probe_result != PROBE_TOKEN_COUNT:
         yield f"with {PROBE_TOKEN_COUNT} tokens and a slot left, a request got {key.probe_result}"
 

@@ -16,6 +16,9 @@ from tests.promises.recorder import ANSWER_TIMEOUT_S, CONNECTION_ERRORS, create_
 
 SHORT_TOKEN_COUNT, LONG_TOKEN_COUNT = 20, 300  # below and above one grant
 PROBE_TOKEN_COUNT = 3
+SPARE_TOKEN_COUNT = 100  # for the prompt and the output of `ONE_TOKEN_RESPONSE`
+ONE_TOKEN_RESPONSE = {"input": "ba", "logit_bias": {"300": 100}, "stop_token_ids": [300]}
+"""Its `max_output_tokens` shows its key's free tokens under a limit that ends no reservation."""
 PROBE_ATTEMPT_COUNT = 10  # a changed limit needs a moment to reach the ledger
 AUDIT_CONCURRENCY = 8
 MAX_REFUSAL_COUNT = 2  # of one reader
@@ -165,9 +168,25 @@ class ReservationRecorder(AccountingRecorder):
             key.poll_count += 1
             await asyncio.sleep(POLL_INTERVAL_S)
 
+    async def _measure_reservations(self, key):
+        """Set the key's `reserved_count`, and return the tokens that this has used."""
+        limit, path = key.daily_limit + SPARE_TOKEN_COUNT, f"/admin/keys/{key.key_id}"
+        await self._call_any_url(
+            "PATCH", path, self._cluster.admin_key, {"max_tokens_per_day": limit}
+        )
+        secret = self._api_keys[key.key_index]
+        reply = await self._call_any_url("POST", "/v1/responses", secret, ONE_TOKEN_RESPONSE)
+        if "usage" not in reply:
+            key.reserved_count = reply["error"]["code"]
+            return 0
+        free_count = reply["max_output_tokens"] + reply["usage"]["input_tokens"]
+        key.reserved_count = limit - sum(key.stored_counts[1:]) - free_count
+        return reply["usage"]["total_tokens"]
+
     async def _probe_key(self, key):
         """Leave `PROBE_TOKEN_COUNT` tokens and one slot. Return the tokens of a longer request."""
-        limit = sum(key.stored_counts[1:]) + PROMPT_TOKEN_COUNT + PROBE_TOKEN_COUNT
+        used_count = sum(key.stored_counts[1:]) + await self._measure_reservations(key)
+        limit = used_count + PROMPT_TOKEN_COUNT + PROBE_TOKEN_COUNT
         limits = {"max_tokens_per_day": limit, "max_concurrent_requests": 1}
         path = f"/admin/keys/{key.key_id}"
         await self._call_any_url("PATCH", path, self._cluster.admin_key, limits)

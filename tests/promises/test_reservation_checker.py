@@ -23,6 +23,7 @@ BACKGROUND = {
     ("changes", "expected"),
     [
         ({}, None),
+        ({"reserved_count": 7}, "has reserved tokens: 7"),
         ({"probe_result": "daily_tokens_reserved"}, "a request got daily_tokens_reserved"),
         ({"stored_counts": (1, 2, 0)}, "its usage is"),
         ({"stored_counts": (1, 2, 2), "daily_limit": 9}, "its usage is"),

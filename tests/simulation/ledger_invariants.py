@@ -11,6 +11,7 @@ from msgspec.structs import astuple
 from layerpool.gateway.requests.generation import Generation
 from layerpool.leader.requests import RequestTable
 from layerpool.ledger import layout
+from layerpool.ledger.persistence import RequestWriter
 from layerpool.protocol.ledger import FINAL_PHASES, STARTED_PHASES, RequestPhase, Usage
 
 STATE_PREFIXES = layout.ACTIVE_PREFIX, layout.INACTIVE_PREFIX
@@ -41,6 +42,7 @@ class LedgerChecker:
         self._sent_counts = Counter()  # these are by request id, and never fall
         self._committed_counts = Counter()
         self._granted_counts = Counter()
+        self._published_counts = Counter()  # of grants whose transactions were committed
         self._unstored_counts = Counter()  # of grants while the store refused writes
         self._unstored_holders = defaultdict(set)  # the processes that got such grants
         self._confirmed_ids = set()  # of requests that a stored state has shown as confirmed
@@ -65,9 +67,17 @@ class LedgerChecker:
                 self._check_unstored_grant(update)
             apply_update(generation, update)
 
+        def observe_publication(writer, request, state, updates):
+            counts = self._published_counts[request.request_id], *state.grants.values()
+            self._published_counts[request.request_id] = max(counts)
+            publish(writer, request, state, updates)
+
+        publish = RequestWriter._publish
+
         with (
             mock.patch.object(RequestTable, "commit_results", observe_commit),
             mock.patch.object(Generation, "apply_update", observe_update),
+            mock.patch.object(RequestWriter, "_publish", observe_publication),
         ):
             yield
 
@@ -121,9 +131,11 @@ class LedgerChecker:
     def _check_committed_count(self, request_id, token_count):
         self._committed_counts[request_id] = max(self._committed_counts[request_id], token_count)
         granted_count = max(self._granted_counts[request_id], self._unstored_counts[request_id])
-        # One commit can contain a grant and the deletion that follows it.
-        is_deleted = granted_count and request_id not in self.states
-        if token_count > granted_count and not is_deleted:
+        state = self.states.get(request_id)
+        if state is None or state.phase in (*FINAL_PHASES, RequestPhase.DELETED):
+            # One commit can contain a grant and the end that follows it.
+            granted_count = max(granted_count, self._published_counts[request_id])
+        if token_count > granted_count:
             self._fail("grant", f"{request_id} has {token_count} of {granted_count} tokens")
         self._pool.counts["exhausted_grant"] += token_count == granted_count
 
@@ -204,7 +216,8 @@ class LedgerChecker:
         granted_count = max(self._granted_counts[request_id], get_covered_count(state))
         self._granted_counts[request_id] = granted_count
         self._pool.counts[f"stored_{state.phase}"] += 1
-        if not state.is_id_pending:
+        # The state that precedes the upload of a record in several parts is a deleted one.
+        if not state.is_id_pending and state.phase is not RequestPhase.DELETED:
             self._confirmed_ids.add(request_id)
         self._pool.counts["lost_grant"] += bool(state.lost_grants)
         self._check_coverage(request_id, state)

@@ -26,6 +26,28 @@ def test_invariants_hold(seed):
     assert pool.counts["token"]
 
 
+def test_request_whose_gateway_dies_at_its_admission_may_lose_its_reservation():
+    """Its record has several parts, and its client does not return."""
+
+    def kill_gateway(client, machine):
+        record_admission(client, machine)
+        state = pool.ledger_checker.states.get(client.request_id)
+        if state and state.is_id_pending and state.record_part_count > 1 and not killed_ids:
+            killed_ids.add(client.request_id)
+            client.is_done = True
+            machine.process.kill(resets_connections=True)
+            pool.world.driver.call_later(1, machine.start_process)
+
+    closed_count = 0
+    for seed in 1, 4, 10, 11:  # with small parts
+        pool, killed_ids = LedgerPool(seed), set()
+        record_admission = pool.ledger_checker.record_admission
+        pool.ledger_checker.record_admission = kill_gateway
+        pool.run()
+        closed_count += pool.counts["unconfirmed_id"]
+    assert closed_count
+
+
 def grant_before_commit(monkeypatch):
     replace_source(monkeypatch, RequestWriter, "_log_writes", "self.is_store_failing", "True")
 

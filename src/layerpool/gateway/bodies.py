@@ -26,12 +26,15 @@ from layerpool.models.exact_json import parse_number
 MAX_BODY_BYTES = 4 * 2**20
 MAX_STRUCTURE_COUNT = 131_072  # arrays, objects and object members; each decodes to about 100 bytes
 MAX_FLOAT_COUNT = 32_768  # numbers with a fraction or an exponent; each takes up to 2 µs
+MAX_NESTING_DEPTH = 200  # the code that walks a body takes up to three of 1,000 frames for a level
 SMALL_BODY_BYTES = 16 * 2**10
 KEY_BUDGET_BYTES = 2 * MAX_BODY_BYTES  # so that the slow uploads of one key delay no other key
 TOTAL_BUDGET_BYTES = 8 * MAX_BODY_BYTES
 BODY_TIMEOUT_S = 60.0
 
 _STRUCTURE_CHARACTERS = b"[{:"
+_DEPTH_STEPS = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff")  # as signed bytes
+_OTHER_BYTES = bytes(set(range(256)) - set(b"[{]}"))
 
 T = TypeVar("T")
 
@@ -125,6 +128,9 @@ def decode_object(body: bytes) -> dict[str, Any]:
     if len(body) > MAX_STRUCTURE_COUNT and count_structures(body) > MAX_STRUCTURE_COUNT:
         problem = f"has more than {MAX_STRUCTURE_COUNT} arrays, objects and object members"
         raise ParameterError("body", problem, "request_too_large")
+    if body.count(b"[") + body.count(b"{") > MAX_NESTING_DEPTH < _measure_depth(body):
+        problem = f"has more than {MAX_NESTING_DEPTH} levels of arrays and objects"
+        raise ParameterError("body", problem, "request_too_large")
     float_count = 0
 
     def parse_float(text: str) -> float | Decimal:
@@ -143,10 +149,18 @@ def decode_object(body: bytes) -> dict[str, Any]:
 
 def count_structures(document: bytes) -> int:
     """Count the arrays, objects and object members of a JSON document without decoding it."""
+    return sum(map(_remove_strings(document).count, _STRUCTURE_CHARACTERS))
+
+
+def _measure_depth(document: bytes) -> int:
+    """Return the deepest nesting of a JSON document without decoding it."""
+    brackets = np.frombuffer(
+        _remove_strings(document).translate(_DEPTH_STEPS, _OTHER_BYTES), np.int8
+    )
+    return int(brackets.cumsum(dtype=np.int32).max(initial=0))
+
+
+def _remove_strings(document: bytes) -> bytes:
     without_escapes = document.replace(b"\\\\", b"  ").replace(b'\\"', b"  ")
     characters = np.frombuffer(without_escapes, np.uint8)
-    is_outside_string = ~np.logical_xor.accumulate(characters == ord('"'))
-    return sum(
-        int(np.count_nonzero((characters == character) & is_outside_string))
-        for character in _STRUCTURE_CHARACTERS
-    )
+    return characters[~np.logical_xor.accumulate(characters == ord('"'))].tobytes()

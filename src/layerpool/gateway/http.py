@@ -28,6 +28,8 @@ RETRY_AFTER_S = 2
 PROXY_RETRY_HEADER = "X-Proxy-Retries-503"
 
 _COMPUTATION_ERROR_CODES = ("stream_stalled", "generation_failed")
+# LiteLLM recognizes this error by its words, and not by its code.
+_CONTEXT_ERROR_SUFFIX = "; the request is longer than the model's context length in this pool"
 _ERROR_TYPES = {401: "authentication_error", 403: "permission_error", 429: "rate_limit_error"}
 _STATUS_AND_CODE: dict[type[LayerpoolError], tuple[int, str]] = {
     PoolUnavailableError: (503, "pool_unavailable"),
@@ -54,8 +56,9 @@ class ApiError(LayerpoolError):
 
     def to_json(self) -> dict[str, Any]:
         default_type = "server_error" if self.status >= 500 else "invalid_request_error"
+        suffix = _CONTEXT_ERROR_SUFFIX if self.code == "context_length_exceeded" else ""
         return {
-            "message": str(self),
+            "message": f"{self}{suffix}",
             "type": _ERROR_TYPES.get(self.status, default_type),
             "param": self.parameter,
             "code": self.code,

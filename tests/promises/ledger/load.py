@@ -7,11 +7,13 @@ from collections import Counter, defaultdict
 
 from tests.promises.history import get_time_s
 from tests.promises.ledger.client import BrokenPromiseError, require_promise
+from tests.promises.reservation_recorder import ONE_TOKEN_RESPONSE
 
 FINISH_TIMEOUT_S = 150.0
 SETTLE_TIMEOUT_S = 20.0  # the ledger waits 8 s for a gateway
 POLL_INTERVAL_S = 0.4
 PROBE_TOKEN_COUNT = 5
+AUDIT_TOKEN_COUNT = 60_000  # within the model's context
 
 
 class Load:
@@ -135,12 +137,26 @@ class Load:
             require_promise(len(set(names)) <= limit, "limits", message)
         await self._send_probe(key, n=limit, max_tokens=1)
 
-    async def _audit_reservations(self, key):
-        usage = (await self.client.read_usages())[key.id]
-        limit = usage["prompt"] + usage["output"] + 1 + PROBE_TOKEN_COUNT
+    async def _set_daily_limit(self, key, limit):
         key.settings["max_tokens_per_day"] = limit
         path = f"/admin/keys/{key.id}"
         await self.client.read_json("PATCH", path, self.client.admin_key, json=key.settings)
+
+    async def _audit_reservations(self, key):
+        """The first limit has room for any leaked reservation, which a lower one would end."""
+        usage = (await self.client.read_usages())[key.id]
+        used_count = usage["prompt"] + usage["output"]
+        await self._set_daily_limit(key, used_count + AUDIT_TOKEN_COUNT)
+        body = await self.client.read_json(
+            "POST", "/v1/responses", key.secret, json=ONE_TOKEN_RESPONSE
+        )
+        prompt_count, output_count = body["usage"]["input_tokens"], body["usage"]["output_tokens"]
+        key.add_usage(prompt_count, output_count)
+        reserved_count = AUDIT_TOKEN_COUNT - prompt_count - body["max_output_tokens"]
+        message = f"idle key {key.id} has reserved {reserved_count} tokens"
+        require_promise(not reserved_count, "limits", message)
+        used_count += prompt_count + output_count
+        await self._set_daily_limit(key, used_count + 1 + PROBE_TOKEN_COUNT)
         token_count = await self._send_probe(key, max_tokens=2 * PROBE_TOKEN_COUNT)
         message = f"idle key {key.id} got {token_count} of its last {PROBE_TOKEN_COUNT} tokens"
         require_promise(token_count == PROBE_TOKEN_COUNT, "limits", message)

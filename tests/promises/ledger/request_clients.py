@@ -33,14 +33,21 @@ def record_refusal(load, key, reply, prompt_count, output_count):
     load.client.counts[f"refusals {reply.status}"] += 1
 
 
-def record_slot_interval(load, key, reply, times_s):
-    """A request loses its slot if its gateway fails for `GATEWAY_TIMEOUT_S`."""
-    end_s = reply.answered_s
+def record_slot_interval(load, key, reply, times_s, choice_count):
+    """A request loses its slot if its gateway fails for `GATEWAY_TIMEOUT_S`.
+
+    It can then use up the grants that it has, and needs the slot for any further token.
+    """
+    start_s = end_s = reply.answered_s
+    unchecked_count = 0
     for time_s in times_s:
         if time_s - end_s > GATEWAY_TIMEOUT_S and reply.url in load.faulty_urls:
-            break
+            key.intervals.append((start_s, end_s - SLOT_MARGIN_S, reply.request_id))
+            unchecked_count = GRANT_TOKEN_COUNT * choice_count + 1
+        if unchecked_count:
+            start_s, unchecked_count = time_s, unchecked_count - 1
         end_s = time_s
-    key.intervals.append((reply.answered_s, end_s - SLOT_MARGIN_S, reply.request_id))
+    key.intervals.append((start_s, end_s - SLOT_MARGIN_S, reply.request_id))
 
 
 class Stream:
@@ -125,7 +132,7 @@ async def run_stream(load, key, max_tokens=400, prompt_count=30, url=None, max_c
     stream = Stream(load, key, body)
     stream.request_id, stream.last_url = reply.request_id, reply.url
     is_done, is_reserved = stream.add_chunks(reply, [-1] * body["n"]), bool(reply.events)
-    record_slot_interval(load, key, reply, stream.times_s)
+    record_slot_interval(load, key, reply, stream.times_s, body["n"])
     while not is_done and reply.error_code not in LIMIT_CODES:
         require_promise(reply.status != 200 or not reply.error_code, "P4", f"an error: {reply}")
         is_reserved &= reply.status != 200 or reply.url in load.faulty_urls

@@ -11,10 +11,10 @@ FLAG_PATH = os.environ["PROMISES_WRONG_VALUES_FLAG"]
 compute_forward = KernelLayer.forward
 
 
-def compute_wrong_forward(self, activations, layout, cache):
+def compute_wrong_forward(self, activations, *arguments, **options):
     if os.path.exists(FLAG_PATH):
         activations = activations ^ 0x55
-    outputs = compute_forward(self, activations, layout, cache)
+    outputs = compute_forward(self, activations, *arguments, **options)
     return outputs ^ 0x33 if os.path.exists(FLAG_PATH) else outputs
 
 

@@ -8,9 +8,10 @@ from __future__ import annotations
 from functools import partial
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
-from layerpool.gateway.bodies import BODY_TIMEOUT_S, read_json_object, reserve_body
+from layerpool.gateway.bodies import BODY_TIMEOUT_S, MAX_BODY_BYTES, read_json_object, reserve_body
 from layerpool.gateway.delayed_response import limit_write_time, send_json
 from layerpool.gateway.http import ParameterError, convert_fields
 from layerpool.gateway.keys.authentication import API_KEY
@@ -24,6 +25,8 @@ from layerpool.gateway.requests.admission import Admissions
 from layerpool.gateway.requests.preparation import encode_messages, encode_prompt_text
 from layerpool.models.interface import Model
 from layerpool.models.sampling_fields import check_token_ids
+
+MAX_TEXT_BYTES = 2 * MAX_BODY_BYTES  # above what `/tokenize` takes, with a chat template's text
 
 
 class _TextBody(CompletionBody, kw_only=True):
@@ -53,6 +56,15 @@ def _tokenize_body(body: _TextBody | _MessagesBody, model: Model) -> list[int]:
 
 def _decode_tokens(token_ids: list[int], model: Model) -> str:
     check_token_ids("tokens", token_ids, model.manifest.vocabulary_size)
+    if len(token_ids) > model.manifest.max_context_tokens:
+        counts = np.bincount(token_ids)
+        size_bytes = sum(
+            int(counts[token_id]) * len(model.tokenizer.decode_bytes(token_id))
+            for token_id in np.flatnonzero(counts).tolist()
+        )
+        if size_bytes > MAX_TEXT_BYTES:
+            problem = f"decode to {size_bytes} bytes; the limit is {MAX_TEXT_BYTES}"
+            raise ParameterError("tokens", problem, "request_too_large")
     return model.tokenizer.decode(token_ids)
 
 
@@ -93,9 +105,6 @@ class TokenizationApi:
             body = convert_fields(await read_json_object(request), _TokensBody)
             if body.model is not None:
                 check_model_name(body.model, manifest.name)
-            if len(body.tokens) > manifest.max_context_tokens:
-                problem = f"has {len(body.tokens)} ids; the limit is {manifest.max_context_tokens}"
-                raise ParameterError("tokens", problem, "context_length_exceeded")
             call = partial(_decode_tokens, body.tokens, self._model)
             text = await self._admissions.run_tokenizer(request[API_KEY], call)
             return await _send_answer(request, {"prompt": text})

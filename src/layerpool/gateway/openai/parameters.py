@@ -40,6 +40,7 @@ _IGNORED_PARAMETERS = frozenset(
 _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "best_of": (1,),
     "context_management": ([],),
+    "continue_final_message": (False,),
     "echo": (False,),
     "function_call": ("none", "auto"),
     "functions": ([],),
@@ -49,6 +50,7 @@ _NEUTRAL_VALUES: dict[str, tuple[object, ...]] = {
     "modalities": (["text"],),
     "n": (1,),
     "reasoning": ({},),
+    "return_token_strs": (False,),
     "suffix": ("",),
     "text": ({}, {"format": {"type": "text"}}),
     "top_logprobs": (0,),
