@@ -7,6 +7,7 @@ import contextlib
 import hashlib
 import io
 import json
+import re
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -19,6 +20,7 @@ MAX_LINE_COUNT = 50_000
 MAX_FILE_BYTES = 200 * 2**20
 MAX_CUSTOM_ID_LENGTH = 512
 
+_STRING_OR_BRACKET_PATTERN = re.compile(r'"(?:[^"\\]++|\\.)*+"|[][{}]')
 _ARCHIVE_SIGNATURES = b"PK\x03\x04", b"\xd0\xcf\x11\xe0", b"\x1f\x8b"  # zip and xlsx, xls, gzip
 
 
@@ -181,6 +183,19 @@ def label_line(line: Line, envelope: Envelope) -> Line:
             msgspec.json.encode(fields, order="sorted"), digest_size=8
         ).hexdigest()
     return line._replace(custom_id=envelope.custom_id, prompt_digest=digest)
+
+
+def read_custom_id(line: Line) -> str:
+    """Return the id of a line that an upload has accepted, also near the recursion limit."""
+    with contextlib.suppress(LineError):
+        return parse_envelope(line).custom_id
+    pieces, start, depth = [], 0, 0
+    for match in _STRING_OR_BRACKET_PATTERN.finditer(line.text):
+        if match[0] in "[{" and (depth := depth + 1) == 2:
+            pieces.append(line.text[start : match.end()])
+        elif match[0] in "]}" and (depth := depth - 1) == 1:
+            start = match.start()
+    return parse_envelope(line._replace(text="".join([*pieces, line.text[start:]]))).custom_id
 
 
 def _check_line_size(number: int, size_bytes: int, max_bytes: float = MAX_BODY_BYTES) -> None:
