@@ -31,7 +31,7 @@ also makes a generation take its stream's tokens. The check is now in the one fu
 | Admin changes: keys, drains, removals, rebalancing, pool limits | Unconditional | Conditional on the key's revision |
 | `/admin/join`, `/admin/status`, `/metrics`, the history | Followed the keys | The same, so they expire. `/metrics` on loopback and `/health` need no key. |
 | The proof in `/authority.pem` | Uses a cached digest | Unchanged: a digest never changes, and the proof grants nothing. |
-| Cache groups of admitted requests | Stored with the request | Unchanged: it keeps the group of its admission. |
+| Cache groups of admitted requests | Stored with the request, and used by each resume | A computation starts in the key's current group. One that runs keeps its group. |
 | A leader's retained prefixes of a revoked key | Freed by its cache | Unchanged: a leader without the store loses its lease. |
 | Batches | Run with the ledger, under its lease | Unchanged |
 | A worker's enrollment | Reads the policy | Unchanged |

@@ -113,6 +113,16 @@ async def test_slow_body_does_not_keep_a_removed_cache_group(gateway, create_cli
     assert [stream.request.cache_group for stream in gateway.backend.streams] == [client.key_id]
 
 
+async def test_resume_does_not_use_a_removed_cache_group(gateway, create_client):
+    client = await create_client(cache_group="team")
+    stream = await client.create_closed_stream(gateway, 2)
+    await client.set_limits(gateway, cache_group=None)
+    async with client.resume_stream(gateway, stream):
+        await wait_until(lambda: len(gateway.backend.streams) == 2)
+    groups = [stream.request.cache_group for stream in gateway.backend.streams]
+    assert groups == ["group:team", client.key_id]
+
+
 async def test_damaged_key_fails_only_itself(start_gateway, store, create_client):
     damaged, intact, revoked = [await create_client() for _ in range(3)]
     await damage_value(store, f"keys/{damaged.key_id}")

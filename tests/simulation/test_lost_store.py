@@ -42,22 +42,26 @@ def test_stream_gets_no_token_while_its_key_cannot_be_verified(pool, is_revoked)
     assert [error["code"] for error in errors] == ["invalid_api_key"] * is_revoked
 
 
-def test_background_responses_leave_a_coordinator_without_the_store(pool):
-    machine, body = (
-        list_plain_gateways(pool)[0],
-        ResponseBody(input="1 2", max_output_tokens=100, background=True),
-    )
+@pytest.mark.parametrize("is_creator_killed", [False, True])
+def test_background_responses_leave_a_coordinator_without_the_store(pool, is_creator_killed):
+    """They have started there, or are assigned to it after the loss of their coordinator."""
+    pool.arrange_roles("both")
+    machine, other = list_plain_gateways(pool)
+    creator = other if is_creator_killed else machine
+    body = ResponseBody(input="1 2", max_output_tokens=100, background=True)
 
     async def create_response():
-        admission = machine.admissions.admit_request("response", body, pool.api_keys["key-0"])
+        admission = creator.admissions.admit_request("response", body, pool.api_keys["key-0"])
         [generation] = await admission
-        with machine.registry.attach_reader(generation):
+        with creator.registry.attach_reader(generation):
             await responses.wait_for_stored_id(generation)
         return generation.request_id
 
-    tasks = [machine.process.create_task(create_response()) for _ in range(3)]
+    tasks = [creator.process.create_task(create_response()) for _ in range(3)]
     pool.wait_until(lambda: all(task.done() for task in tasks), 10)
     pool.cut_connections([(machine.name, STORE_HOST)])
+    if is_creator_killed:
+        creator.process.kill(resets_connections=True)
     requests = [pool.find_ledger_host().ledger.requests[task.result()] for task in tasks]
     pool.wait_until(lambda: all(x.state.token_count == 100 for x in requests), 120)
 

@@ -239,6 +239,10 @@ class ApiKeys:
         """Return whether an authenticated key is known to be still valid."""
         return self.is_current and not self.is_revoked(key_id)
 
+    def get_cache_scope(self, key_id: str) -> str | None:
+        key = self._keys.get(key_id)
+        return key.cache_scope if key else None
+
     def get_name(self, key_id: str) -> str:
         key = self._keys.get(key_id)
         return key.name if key else key_id

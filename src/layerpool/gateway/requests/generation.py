@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from layerpool.environment import get_time_s
 from layerpool.gateway.backend import PoolBackend, TokenStream
 from layerpool.gateway.http import ApiError
+from layerpool.gateway.keys.api_keys import ApiKeys
 from layerpool.gateway.keys.loop_share import LoopShares
 from layerpool.gateway.metrics import Metrics
 from layerpool.gateway.openai.answer_parser import CallClassifier
@@ -61,7 +62,7 @@ class GenerationContext:
     metrics: Metrics
     loop_shares: LoopShares
     schedule_report: Callable[[Generation, Urgency], None]
-    is_authorized: Callable[[str], bool]  # takes a key id
+    api_keys: ApiKeys
     request_log: RequestLog | None = None
     serials: Iterator[int] = field(default_factory=lambda: itertools.count(1))
 
@@ -454,6 +455,8 @@ class Generation:
         request, token_ids = self.record.request, list(self.output.token_ids)
         if token_ids:
             request = replace(request, is_resumed=True)
+        if request.cache_group and (scope := self._context.api_keys.get_cache_scope(self._key_id)):
+            request = replace(request, cache_group=scope)  # the key may have left the stored group
         self._attempt = self._attempt or Attempt(get_time_s(), len(token_ids))
         self._stream = self._context.backend.open_stream(
             request,
@@ -483,7 +486,7 @@ class Generation:
     def _receive_tokens(self) -> None:
         stream, output, granted_count = self._stream, self.output, self._granted_count
         assert stream is not None
-        self._is_withholding = not self._context.is_authorized(self._key_id)
+        self._is_withholding = not self._context.api_keys.is_authorized(self._key_id)
         if self._is_withholding:
             return
         start = len(output.token_ids)

@@ -103,7 +103,7 @@ class GenerationRegistry:
             metrics,
             api_keys.loop_shares,
             self._reports.schedule_report,
-            api_keys.is_authorized,
+            api_keys,
             request_log,
         )
         # By the digests of a model and its tokenizer. Earlier models only decode finished outputs.
