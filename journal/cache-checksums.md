@@ -86,6 +86,6 @@ in percent, for 1, 2, 4 and 16 rows, in one run each of 11 to 15 alternating rou
 | A period of 32 KB | +34, +33, +33, +2 | +18, +15, +11, +11 | +27, +19, +11, +2 | +19, +10, +11, +5 | The table leaves the first-level cache, and competes with the weights for its misses. |
 | A period of 61 cache lines | +2, +2, +7, +2 | +3, +6, +7, +14 | +7, -1, +5, +1 | +13, +12, +9, +3 | Kept. `int8` changed by -6 to +5. |
 
-Summing only in the last of two `int4` tiles gained nothing (+15 at 16 rows). Two opposite flips of one bit position still cancel if they are a multiple of 3,904 bytes apart, which is 1 in 62,000 pairs
+Two more runs of the kept table had up to +9 for BF16 and +14 for `int4`, and -1 to +3 at 256 rows. Summing only in the last of two `int4` tiles gained nothing (+15 at 16 rows). Two opposite flips of one bit position still cancel if they are a multiple of 3,904 bytes apart, which is 1 in 62,000 pairs
 and never a power of two; `test_opposite_flips_in_one_panel_do_not_cancel` has that expected failure. The background digest finds those later. numpy records these checksums at 6.6 GB/s instead of 51,
 which adds 0.13 s of CPU time to the load of each GB.

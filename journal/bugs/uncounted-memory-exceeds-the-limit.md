@@ -8,6 +8,9 @@
 | The attention's workspace | It grew with context and threads, and never shrank. | It has 24 MiB and a quarter of the worker's free memory. With less, it gathers fewer heads, then narrows its tiles, then uses fewer threads. No bit changes. | 480, 355; 441 MB |
 | The block table | Each row has space for a whole context, and numpy gave the array huge pages. | It has small pages, and a freed row returns them. | 659, 503; 600 MB |
 
+A search for others found the copy of the leader's sequence log: up to 4 million tokens as Python integers, 160 MB. It now keeps arrays (`test_sequence_log_keeps_a_token_in_a_few_bytes`),
+and builds the lists only for a moment when a new leader asks for it.
+
 **Rejected.** A fixed reserve for the workspace would take 400 MB at 16 threads and 131,072 tokens, also from workers that never see such a prompt.
 Backpressure on the activation connections can deadlock a worker with two stages, and would look like a full link.
 

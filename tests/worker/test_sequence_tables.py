@@ -1,8 +1,11 @@
+import tracemalloc
+from unittest import mock
+
 import numpy as np
 
 from layerpool.leader.sequence_log import SequenceLogWriter
 from layerpool.protocol.epochs import Stamp
-from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, Revocation
+from layerpool.protocol.messages import MAX_SEQUENCE_COUNT, LogEntry, Revocation, SequenceLog
 from layerpool.transport.frames import MAX_HEADER_BYTES, encode_frame
 from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.sequence_log import SequenceLogReplica
@@ -49,3 +52,16 @@ def test_sequence_log_fits_in_a_frame_and_catches_up():
         pipeline.scheduler.discard_request(pipeline.now_s, sequence.request_id)
     (entry,) = update_replica().entries
     assert entry.token_ids == sequences[-1].output_token_ids
+
+
+def test_sequence_log_keeps_a_token_in_a_few_bytes():
+    replica, stamp, token_count = SequenceLogReplica(), Stamp("pool", 0, 1, "c0", 1), 100_000
+    tracemalloc.start()
+    try:
+        entry = LogEntry(mock.Mock(sequence_id=1), "request", 0, list(range(token_count)))
+        replica.apply_update(SequenceLog(stamp, Revocation(1, 1), 1, [entry]))
+        del entry
+        assert tracemalloc.get_traced_memory()[0] < 8 * token_count
+    finally:
+        tracemalloc.stop()
+    assert replica.export_log(stamp).entries[0].token_ids == list(range(token_count))
