@@ -1,6 +1,9 @@
 """The requests of Codex CLI 0.183 and opencode 1.19, with shorter texts and fewer tools."""
 
 import json
+import re
+import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -137,3 +140,9 @@ async def test_opencode_completes_a_turn(start_scripted, session):  # noqa: F811
     *chunks, _, _ = await read_events(post_body(session, gateway, **body))
     assert "".join(chunk["choices"][0]["delta"]["content"] for chunk in chunks) == "done"
     assert b"note-1" in decode_prompt(gateway)
+
+
+def test_documented_codex_settings_disable_the_tools_that_the_pool_refuses():
+    page = (Path(__file__).parents[2] / "docs/api.md").read_text()
+    settings = tomllib.loads(re.findall(r"(?s)# ~/.codex/config.toml(.*?)```", page)[0])
+    assert (settings["web_search"], settings["features"]["view_image"]) == ("disabled", False)
