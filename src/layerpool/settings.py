@@ -85,5 +85,5 @@ class WorkerLimits:
     pause_end_unix_time_s: float | None = None  # of the schedule's pause, unless the owner's lasts
     network_bytes_per_s: float = math.inf  # in each direction
     is_yielding: bool = False  # other programs want the CPU
-    # What a schedule, `layerpool limit` or other programs take from `memory_bytes` for now.
+    # What schedules, the pool's limits, `layerpool limit` and other programs take for now.
     withheld_memory_bytes: int = field(default=0, compare=False)

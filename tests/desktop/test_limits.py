@@ -179,7 +179,7 @@ def test_only_memory_below_the_cap_is_pressure(tmp_path, monkeypatch, samples_gb
         (99, 8, 99, None, 32),
         (99, None, 8, None, 32),
         (8, 40, 99, None, 40),
-        (8, None, 99, 16, 16),
+        (8, None, 99, 16, 32),
     ],
 )
 def test_temporary_caps_withhold_memory(window_gb, override_gb, ceiling_gb, pool_gb, expected_gb):

@@ -60,6 +60,7 @@ from layerpool.coordinator.storage.lease import Lease, LeaseCondition
 from layerpool.desktop.pool_limits import PoolLimits, decode_pool_limits, encode_pool_limits
 from layerpool.environment import get_time_s, get_unix_time_s
 from layerpool.errors import (
+    LayerpoolError,
     NodeConnectedError,
     PoolUnavailableError,
     PromptTooLargeError,
@@ -462,7 +463,11 @@ class Coordinator:
                 with contextlib.suppress(StoreUnavailableError):
                     await self._directory.synchronize_records(self._workers, self._pipeline_ids)
             layout, records = self._state.layout, self._directory.records
-            self._possible_context.update_memory(get_time_s(), layout, records)
+            with contextlib.suppress(
+                LayerpoolError
+            ):  # the workers log limits that they cannot read
+                limits = decode_pool_limits(self._state.pool_limits.content)
+                self._possible_context.update_memory(get_time_s(), layout, records, limits)
             await asyncio.sleep(MONITOR_INTERVAL_S)
 
     async def set_rebalancing(self, is_enabled: bool, commit: Commit) -> None:

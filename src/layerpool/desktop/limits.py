@@ -62,9 +62,7 @@ def compute_limits(
     memory_bytes: float = (
         caps.memory_bytes if overrides.memory_bytes is None else overrides.memory_bytes
     )
-    full_bytes = _lower_cap(
-        max(memory_bytes, caps.memory_bytes), pool_limits.memory_gb, BYTES_PER_GB
-    )
+    full_bytes = max(memory_bytes, caps.memory_bytes)
     disk_bytes = caps.disk_bytes if overrides.disk_bytes is None else overrides.disk_bytes
     cpu_fraction = overrides.cpu_fraction or caps.cpu_fraction
     network_rate = overrides.network_bytes_per_s or caps.network_bytes_per_s

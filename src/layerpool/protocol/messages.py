@@ -418,7 +418,9 @@ class WorkerReport(Message, frozen=True):
     network_cap_bytes_per_s: float = math.inf
     pause_end_delay_s: float | None = None  # until its scheduled pause ends
     is_yielding: bool = False  # other programs want its CPU, so it leaves if it can be spared
-    withheld_memory_bytes: int = 0  # by which `memory_limit_bytes` rises when temporary caps end
+    withheld_memory_bytes: int = (
+        0  # by which `memory_limit_bytes` is below the desktop's own setting
+    )
 
     @property
     def has_hung_job(self) -> bool:

@@ -31,7 +31,7 @@ class NodeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     is_in_service: bool = False
     switch: str = ""
     version: str = ""
-    full_memory_bytes: int | None = None  # for weights and cache, without temporary caps
+    full_memory_bytes: int | None = None  # for weights and cache, by the desktop's own setting
 
 
 def is_in_service(session: WorkerSession, drained_nodes: Collection[str]) -> bool:

@@ -6,11 +6,14 @@ import math
 from collections.abc import Mapping
 
 from layerpool.coordinator.membership.node_directory import NodeRecord
+from layerpool.desktop.config import BYTES_PER_GB
+from layerpool.desktop.pool_limits import PoolLimits
 from layerpool.leader.context_limit import compute_context_limit
 from layerpool.models.interface import ModelManifest
 from layerpool.protocol.context_limits import ContextLimits
 from layerpool.protocol.plans import PoolLayout
 from layerpool.scheduler.admission import OVERSIZED_TIMEOUT_S
+from layerpool.settings import RUNTIME_ALLOWANCE_BYTES
 
 
 class PossibleContext:
@@ -23,7 +26,11 @@ class PossibleContext:
         self._changed_s = math.inf
 
     def update_memory(
-        self, now_s: float, layout: PoolLayout, records: Mapping[str, NodeRecord]
+        self,
+        now_s: float,
+        layout: PoolLayout,
+        records: Mapping[str, NodeRecord],
+        pool_limits: PoolLimits,
     ) -> None:
         """A desktop that is in no pipeline, or that is leaving one, counts for all of them."""
         sizes = {
@@ -35,6 +42,14 @@ class PossibleContext:
             if not members.is_dissolving
         ]
         free_names = set(sizes).difference(*staying_names)
+        if pool_limits.memory_gb is not None:  # the present cap, also for a desktop that is off
+            cap_bytes = max(
+                round(pool_limits.memory_gb * BYTES_PER_GB) - RUNTIME_ALLOWANCE_BYTES, 0
+            )
+            sizes = {
+                name: cap_bytes if size is None else min(size, cap_bytes)
+                for name, size in sizes.items()
+            }
         groups = [
             [sizes.get(name) for name in sorted(names | free_names)]
             for names in staying_names or [set()]
