@@ -10,7 +10,7 @@ from unittest.mock import Mock
 import openai
 import pytest
 
-from layerpool.coordinator.storage.etcd.disk_quota import DiskState, select_quota
+from layerpool.coordinator.storage.etcd.disk_quota import DiskSpace, DiskState, select_quota
 from layerpool.coordinator.storage.startup_space import free_startup_space
 from layerpool.store.disk_reserve import RESERVE_FILE_SUFFIX
 from layerpool.store.interface import StoreUnavailableError
@@ -54,7 +54,7 @@ def upload_until_refused(command_pool: CommandPool, key):
     base_url = f"http://{command_pool.host}:{command_pool.get_port(0) + 4}/v1"
     with (
         openai.OpenAI(base_url=base_url, api_key=key, max_retries=0) as sdk,
-        pytest.raises(openai.APIStatusError, match="507"),
+        pytest.raises(openai.APIStatusError, match=r"507 .* the disk of coordinator c2"),
     ):
         for _ in range(40):
             file_ids.append(sdk.files.create(file=content, purpose="batch").id)
@@ -79,11 +79,21 @@ def test_uploads_leave_the_smallest_disk_space_for_a_restart(pool, mount_disk): 
     pool.send_request("/v1/completions", access["api_key"], {"prompt": "a", "max_tokens": 1})
 
 
-def test_only_a_majority_of_full_disks_stops_the_pool():
-    full = DiskState(quota_bytes=0, is_full=True)
-    small, large = (DiskState(quota_bytes=size, is_full=False) for size in (1, 2))
-    assert select_quota([large, small, large]) == select_quota([full, small, large]) == 1
-    assert select_quota([full, full, large]) == select_quota([full]) == 0
+def test_other_programs_lower_the_quota_only_on_a_majority_of_disks():
+    def select_for(**sizes):
+        """Each size is a disk's space now and at its maximum."""
+        return select_quota(
+            {
+                name: DiskState(space=DiskSpace(1000, size, 100), max_available_bytes=max_size)
+                for name, (size, max_size) in sizes.items()
+            }
+        )
+
+    assert select_for(a=(900, 900), b=(300, 300), c=(800, 800)) == (200, "b")
+    for size in 0, 110, 500:
+        assert select_for(a=(900, 900), b=(size, 900), c=(800, 800)) == (700, "c")
+    assert select_for(a=(150, 900), b=(0, 900), c=(800, 800)) == (50, "a")
+    assert select_for(a=(150, 900), c=(800, 800)) == select_for(a=(150, 900)) == (50, "a")
 
 
 def test_store_that_outputs_have_filled_starts_and_deletes(pool, mount_disk):  # noqa: F811
@@ -110,6 +120,7 @@ def test_store_that_outputs_have_filled_starts_and_deletes(pool, mount_disk):  #
     pool.wait_until(is_served)
 
 
+@pytest.mark.long_running
 async def test_etcd_that_has_filled_all_disks_restarts_with_all_writes(pool, mount_disk):  # noqa: F811
     cluster, value, keys = Cluster(pool.directory), random.Random(1).randbytes(40_000), []
     for index in range(3):

@@ -218,7 +218,7 @@ async def open_node(
         if isinstance(store, EtcdStore):
             name = credentials.identity.name
             quota = DiskQuota(store, name, member.process.directory) if member else None
-            tasks.append(store.measure_capacity_forever(quota.read_quota_bytes if quota else None))
+            tasks.append(store.measure_capacity_forever(quota.read_quota if quota else None))
         if member is not None:
             url = get_client_url(Address(config.local_host, config.port))
             maintenance = EtcdMaintenance(member, url, store)

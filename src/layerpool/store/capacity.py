@@ -26,7 +26,7 @@ class StoreCapacity:
 
     def __init__(self, remedy: str) -> None:
         """`remedy` tells an operator how to free space."""
-        self._remedy = remedy
+        self.remedy = remedy
         self._quota_bytes = MAX_QUOTA_BYTES
         self._admission_quota_bytes = 0  # at the last accepted request
         self._used_bytes = 0
@@ -48,14 +48,14 @@ class StoreCapacity:
             raise StoreUnavailableError(
                 f"the store is full: it holds {used_bytes / 1e6:.1f} MB, and its limit for these "
                 f"{size_bytes} bytes is {limit_bytes / 1e6:.1f} MB; wait until stored "
-                f"requests expire, delete stored responses or files, or {self._remedy}"
+                f"requests expire, delete stored responses or files, or {self.remedy}"
             )
         if claims.key_bytes + size_bytes > free_bytes:
             raise StoreUnavailableError(
                 f"the store is full for this API key: its data would take "
                 f"{(claims.key_bytes + size_bytes) / 1e6:.1f} MB, and the remaining "
                 f"{free_bytes / 1e6:.1f} MB are for other keys; delete some of its responses or "
-                f"files (`layerpool batch delete`), wait until they expire, or {self._remedy}"
+                f"files (`layerpool batch delete`), wait until they expire, or {self.remedy}"
             )
         self._reserved_bytes += size_bytes
         if use == "request":

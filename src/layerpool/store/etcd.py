@@ -80,9 +80,7 @@ class EtcdStore:
         self._queued_reads: dict[asyncio.Future[Entry | None], str] = {}
         self._read_tasks: set[asyncio.Task[None]] = set()
         self._size_estimates: dict[str, int] = {}  # of one value, by `_get_parent_key`
-        self._capacity = StoreCapacity(
-            "free space on the coordinators' disks; for an existing etcd, raise its quota"
-        )
+        self._capacity = StoreCapacity("compact an existing etcd cluster or raise its quota")
         self._watches = WatchSet()
         self._watcher_task: asyncio.Task[None] | None = None
         client_id = secrets.token_hex(8)
@@ -183,16 +181,22 @@ class EtcdStore:
         self._capacity.reserve_space(size_bytes, use, claims)
 
     async def measure_capacity_forever(
-        self, read_disk_quota: Callable[[], Awaitable[int]] | None = None
+        self, read_disk_quota: Callable[[], Awaitable[tuple[int, str]]] | None = None
     ) -> None:
-        """Supply the sizes on which `reserve_space` decides. Only managed etcd has known disks."""
+        """Supply the sizes on which `reserve_space` decides.
+
+        For managed etcd, `read_disk_quota` returns a quota, and the coordinator that sets it.
+        """
         quota_bytes, measurement_count = MAX_QUOTA_BYTES, 0
         while True:
             with contextlib.suppress(StoreUnavailableError):
                 status = await self._client.call("maintenance/status", {})
                 if measurement_count % MEASUREMENTS_PER_QUOTA_READ == 0:
                     quota_bytes = await self._client.get_quota_bytes() or quota_bytes
-                disk_bytes = await read_disk_quota() if read_disk_quota else quota_bytes
+                disk_bytes = MAX_QUOTA_BYTES
+                if read_disk_quota:
+                    disk_bytes, name = await read_disk_quota()
+                    self._capacity.remedy = f"free space on the disk of coordinator {name}"
                 used_bytes = int(status.get("dbSizeInUse", 0))
                 self._capacity.record_measurement(used_bytes, min(quota_bytes, disk_bytes))
                 measurement_count += 1
