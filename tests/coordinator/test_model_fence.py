@@ -167,3 +167,24 @@ def test_worker_keeps_the_address_of_a_coordinator_that_misses_a_model_change(tm
         pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
         check_served_model(pool, access, second)
         assert str(pool.get_port(1)) in (tmp_path / "desk/coordinators.v1.json").read_text()
+
+
+def test_starting_worker_deletes_no_layer_for_a_coordinator_without_a_lease(tmp_path):
+    with CommandPool(tmp_path) as pool:
+        first, second = create_model(pool, "first", 2), create_model(pool, "second", 3)
+        access = start_first_nodes(pool, first, "--replicated")
+        pool.command = (sys.executable, delayed_coordinator.__file__, str(tmp_path))
+        pool.start_coordinator(1, first, "--join", access["coordinator_token"])
+        pool.command = COMMAND
+        check_served_model(pool, access, first, 1)
+        (tmp_path / "policy-blocked").touch()
+        (tmp_path / "store-blocked").touch()
+        pool.run_command("change-model", second, "--data-directory", tmp_path / "c0")
+        check_served_model(pool, access, second)
+        pool.wait_until(lambda: len([*tmp_path.glob("desk/layers/*.bin")]) == 3)
+        paths = {*tmp_path.glob("desk/layers/*.bin")}
+        pool.kill_nodes("c0", "desk")
+        pool.start_worker("desk")
+        pool.wait_until(lambda: "'c1'" in pool.read_log("desk"))
+        assert {*tmp_path.glob("desk/layers/*.bin")} == paths
+        assert "but no lease" in pool.read_log("desk")

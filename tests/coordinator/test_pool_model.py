@@ -135,6 +135,14 @@ async def test_source_is_the_absolute_path_as_typed(local, checkpoint_path, monk
     assert read_policy(local.directory).model_source == str(checkpoint_path.with_name(source))
 
 
+async def test_import_leaves_space_for_the_store(local, checkpoint_path, monkeypatch):  # noqa: F811
+    usage = shutil.disk_usage(local.directory)._replace(free=100_000_000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    with pytest.raises(LayerpoolError, match="MB for the coordinator's store"):
+        await request_model_change(local.directory, str(checkpoint_path))
+    assert not list(local.directory.glob("models/*/layers"))
+
+
 def test_gguf_file_may_be_a_link_to_a_blob(tmp_path):
     path = tmp_path / "model.gguf"
     write_gguf(path, SETTINGS, lambda name: "Q8_0")

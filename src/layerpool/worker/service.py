@@ -15,6 +15,7 @@ from layerpool.desktop.generation_file import GenerationFile
 from layerpool.desktop.state_files import read_state
 from layerpool.environment import get_random, get_time_s
 from layerpool.errors import LayerpoolError, ModelChangedError
+from layerpool.models.files import LAYERS_DIRECTORY_NAME
 from layerpool.models.interface import Backend, ByteArray, Model, ModelManifest
 from layerpool.protocol.messages import (
     MIN_REPORT_INTERVAL_S,
@@ -57,6 +58,7 @@ from layerpool.worker.probes.peers import run_peer_test, serve_echo
 from layerpool.worker.probes.transfer import run_transfer_test
 from layerpool.worker.residence import record_arrival
 from layerpool.worker.runtime import WorkerRuntime
+from layerpool.worker.weights.files import has_other_model
 from layerpool.worker.weights.server import WeightServer
 
 HEARTBEAT_INTERVAL_S = 0.1
@@ -356,7 +358,10 @@ class Worker:
             if manifest.config not in (previous_config, self._model_config):
                 raise ModelChangedError(manifest.name, manifest.digest)
         self._announced_configs[connection.peer.name] = manifest.config
-        if self._origin_model or digest in ("", manifest.digest):
+        if self._origin_model or digest == manifest.digest:
+            return
+        path = self._settings.data_directory / LAYERS_DIRECTORY_NAME
+        if not digest and (welcome.has_lease or not has_other_model(self._host, path, manifest)):
             return
         if welcome.has_lease:
             raise ModelChangedError(manifest.name, manifest.digest)

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import os
 from hashlib import sha256
 from itertools import chain, count
 from pathlib import Path
 
+from layerpool.coordinator.state import SQLITE_FILE_NAME, STATE_FILE_NAME
 from layerpool.models.directory import ModelDirectory, open_model
 from layerpool.models.files import (
     LAYERS_DIRECTORY_NAME,
@@ -23,6 +25,7 @@ from layerpool.models.import_refusal import check_refusal
 IMPORTS_DIRECTORY_NAME = "models"
 SOURCE_STAMP_FILE_NAME = "source.v1.stamp"
 FILE_STAMP_FILE_NAME = "source-file.v1.stamp"  # of a GGUF file, without its siblings
+STORE_MARGIN_BYTES = 400_000_000  # managed etcd's quota begins above about 350 MB
 _CHECKPOINT_SUFFIXES = (".json", ".jinja", ".safetensors", ".gguf")
 
 logger = logging.getLogger(__name__)
@@ -299,4 +302,17 @@ def _import_checkpoint(source: str, directory: Path, allows_original: bool) -> N
         saves_original_tokenizer=True,
         is_managed=True,
         allows_original_tokenizer=allows_original,
+        reserved_bytes=_count_reserved_bytes(directory),
     )
+
+
+def _count_reserved_bytes(directory: Path) -> int:
+    """Return the free space with which a store above `directory` admits requests and restarts."""
+    parents = (path for path in directory.parents if (path / STATE_FILE_NAME).exists())
+    if (data_directory := next(parents, None)) is None:
+        return 0
+    size_bytes = 0
+    for path in chain(data_directory.glob(SQLITE_FILE_NAME), data_directory.glob("etcd/**/*")):
+        with contextlib.suppress(FileNotFoundError):  # a running etcd has deleted it
+            size_bytes += path.stat().st_size
+    return size_bytes + STORE_MARGIN_BYTES

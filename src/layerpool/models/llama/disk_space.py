@@ -8,12 +8,15 @@ from pathlib import Path
 from layerpool.models.files import ModelError, report_file_errors
 
 
-def check_disk_space(download_bytes: int, output_directory: Path, output_bytes: int) -> None:
+def check_disk_space(
+    download_bytes: int, output_directory: Path, output_bytes: int, reserved_bytes: int = 0
+) -> None:
     from huggingface_hub import constants
 
     demands = [
         ("the download", Path(constants.HF_HUB_CACHE), download_bytes),
         ("the converted model", output_directory, output_bytes),
+        ("the coordinator's store", output_directory, reserved_bytes),
     ]
     demands_by_device: dict[int, list[tuple[str, Path, int]]] = {}
     with report_file_errors("cannot read the free disk space"):

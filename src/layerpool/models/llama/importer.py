@@ -71,6 +71,7 @@ def import_checkpoint(
     saves_original_tokenizer: bool = False,
     allows_original_tokenizer: bool = False,
     is_managed: bool = False,
+    reserved_bytes: int = 0,
 ) -> ModelManifest:
     """Write a model directory from the checkpoint that `open_checkpoint` finds at `source`.
 
@@ -108,6 +109,7 @@ def import_checkpoint(
             checkpoint.repository.count_download_bytes(checkpoint.weight_file_names),
             directory,
             count_model_bytes(config) - existing_bytes,
+            reserved_bytes,
         )
         _write_tokenizer_files(directory, tokenizer_files)
         save_refusal(directory, refusal)

@@ -14,7 +14,7 @@ import numpy as np
 from layerpool.environment import get_time_s
 from layerpool.models.files import select_cache_directory
 from layerpool.models.interface import ByteArray, ModelManifest
-from layerpool.worker.host import Host
+from layerpool.worker.host import Directory, Host
 
 IO_CHUNK_BYTES = 2 * 2**20
 """A CPU quota cannot interrupt a system call; it freezes the process afterwards, for the excess."""
@@ -23,6 +23,20 @@ WRITE_RETRY_DELAY_S = 60.0
 LAYER_FILE_PATTERN = re.compile(r"[0-9a-f]{64}\.(bin|writing)")
 
 logger = logging.getLogger(__name__)
+
+
+def has_other_model(host: Host, directory: Path, manifest: ModelManifest) -> bool:
+    """Return whether `WeightFiles` would delete a complete layer."""
+    names = _list_unused_files(host.open_directory(select_cache_directory(directory)), manifest)
+    return any(name.endswith(".bin") for name in names)
+
+
+def _list_unused_files(directory: Directory, manifest: ModelManifest) -> list[str]:
+    """Return the layer files that are unfinished, or of another model."""
+    names: set[str] = set()
+    with contextlib.suppress(OSError):  # `WeightFiles.scan_directory` records it
+        names = set(directory.list_files()) - {f"{layer.digest}.bin" for layer in manifest.layers}
+    return sorted(filter(LAYER_FILE_PATTERN.fullmatch, names))
 
 
 class WeightFiles:
@@ -38,14 +52,9 @@ class WeightFiles:
         self._unusable_layers: frozenset[int] = frozenset()  # their files could not be deleted
         self._write_retry_s = -WRITE_RETRY_DELAY_S
         self._read_rates: deque[float] = deque(maxlen=3)
-        model_names = set(map(self.get_name, range(len(manifest.layers))))
-        names: list[str] = []
-        with contextlib.suppress(OSError):  # `scan_directory` records it
-            names = self.directory.list_files()
-        for name in set(names) - model_names:
-            if LAYER_FILE_PATTERN.fullmatch(name):  # unfinished, or of another model
-                with contextlib.suppress(OSError):
-                    self.directory.delete_file(name)
+        for name in _list_unused_files(self.directory, manifest):
+            with contextlib.suppress(OSError):
+                self.directory.delete_file(name)
         self.scan_directory()
 
     @property
