@@ -251,3 +251,18 @@ def test_image_that_lacks_a_request_is_outdated_at_its_status(pool, is_streamed)
     pool.swap_image()
     pool.start_coordinator(0, pool.model_path)
     pool.check_refusal(OUTDATED_TEXT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/store-generation.md")
+def test_image_that_only_an_absent_worker_confirms_refuses_a_revoked_key(pool):
+    pool.create_pool("w0", "w1")
+    key = pool.create_key("revoked")
+    pool.kill_nodes("w1")
+    pool.save_image()
+    pool.revoke_key(key)
+    pool.kill_nodes("c0", "w0")
+    pool.swap_image()
+    pool.start_copy(0)
+    pool.start_witness("w1")
+    pool.wait_for_log("c0", "the store is current")
+    assert pool.get_answer(key["key"])[0] != 200

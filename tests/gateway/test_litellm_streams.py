@@ -273,3 +273,14 @@ async def test_litellm_that_hides_cuts_is_refused(gateway, session, path, body):
             assert response.status == expected_status
             assert ("upgrade to LiteLLM" in await response.text()) == (expected_status == 400)
     assert len(gateway.backend.streams) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/litellm-1-116.md")
+async def test_old_litellm_is_refused_with_its_openai_provider(gateway, session):
+    """These are the headers of 1.83.0, and also of 1.116.2."""
+    session.headers["User-Agent"] = "AsyncOpenAI/Python 3.80.0"
+    session.headers["X-Stainless-Raw-Response"] = "true"
+    async with post_body(
+        session, gateway, messages=MESSAGES, max_tokens=1, stream=True
+    ) as response:
+        assert response.status == 400
