@@ -89,7 +89,13 @@ has needed that memory for twice that interval, or until a node joins, leaves, s
 | Such a move has had no memory for 12 s | New requests wait until the running streams have ended. The pipeline then stops, and its nodes exchange layers. Each layer's file must be on a coordinator, an origin or a worker's disk. A worker keeps a file that only workers have. |
 | No copy of a leaving node's cache has advanced for 3 s | Their links are tested. The layers move around a cut link, or else once the running streams have ended. |
 
-## Open in 0.5.0
+## Four seeds of 0.5.0
 
 Four of the 3,000 seeds from 800000 on fail. Two drains stall: seed 801529 has no transfer for too long, and seed 802557 has not ended after 643 s. In seeds 800485 and 802447,
-a cutover gives a layer to a node whose copy is not nearly complete. None was traced; all are expected failures. The 3,000 seeds of `tests.simulation` from 700000 on pass.
+a cutover gives a layer to a node whose copy is not nearly complete. The 3,000 seeds of `tests.simulation` from 700000 on pass.
+
+- **802557** is fixed (bugs/overdue-drain-alternates-targets.md).
+- **801529** passes since the changes of lowered-limits.md. Its cause was not traced.
+- **800485 and 802447** take another course since bugs/batch-stalls-copies-and-drains.md, and pass. Their cause is open, and `test_cutover_has_a_complete_copy` shows it directly. A copy is warm if it lacks at most four entries for each running stream, since so many can be in transit. The test's pool preempts 97% of the cache there, but still reports 300 running streams,
+  of 30 entries each. The copies lacked 1,110 of 9,680 and 435 of 9,005 entries, while the test allows 3%. The larger remainder is 4.5 MB, or 40 ms of a port, and the new owner pulls it before it computes. A limit of 3% would leave every standby
+  cold while contexts are shorter than about 130 tokens. A fix needs the workers to report whether a backlog is of the first copy or in transit; that was not built.

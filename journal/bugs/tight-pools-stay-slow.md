@@ -119,3 +119,5 @@ simulator takes as constant. That is not the whole explanation: the earlier runs
 
 **The three full nodes are now near the limit.** On fb1c866b, the seeds 1, 7 and 8 reach 80, 79 and 83% after the slowdown, and seed 1 does not recover in time. With the planner's changes of
 [full-pools-and-joiners.md](../full-pools-and-joiners.md) they reach 76, 83 and 82%, with the same miss. Those changes on fa8d35a3 passed with all three seeds. The expected failure is therefore not strict.
+
+**With the search's time charged,** seed 1 recovers in time and seed 8 does not (70%), so the expected failure is now seed 8. That run reaches its final plan, with one layer on the victim, 6 s after the slowdown, so the search's time is not the cause.

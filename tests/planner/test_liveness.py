@@ -11,11 +11,13 @@ import pytest
 from layerpool.leader.capacity import PREEMPTION_DELAY_S
 from layerpool.models.interface import LayerFile
 from layerpool.planner.memory import count_cache_capacity
+from tests.known_issues import parametrize_trigger
 from tests.planner.exhaustive import can_pack_exhaustively
 from tests.planner.pools import COPY_LINK_SHARE, TICK_S, WEIGHT_BYTES, Pool
 
 QUICK_SEED_COUNT = 12
-REGRESSION_SEEDS = (48, 150, 210, 336, 452, 862, 1321, 72615, 501120, 801529)
+REGRESSION_SEEDS = (48, 150, 210, 336, 452, 862, 1321, 72615, 501120)
+REGRESSION_SEEDS += (800485, 801529, 802447, 802557)
 FIRST_UNEVEN_SEED = 1000  # from which on layer sizes vary, and nodes are excluded and return
 QUICK_UNEVEN_SEEDS = range(FIRST_UNEVEN_SEED, FIRST_UNEVEN_SEED + 4)
 STREAM_DURATION_S = 10.0  # in which all streams end while no request is admitted
@@ -228,16 +230,14 @@ def test_recoveries_and_drains_end(seed):
         run_until(pool, pool.has_min_context, MAX_IDLE_DRAIN_S, "the move for the minimum context")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/planner-liveness.md")
-@pytest.mark.parametrize("seed", [802557])
-def test_drain_ends_in_the_known_failing_pools(seed):
-    test_recoveries_and_drains_end(seed)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/planner-liveness.md")
-@pytest.mark.parametrize("seed", [800485, 802447])
-def test_cutover_has_a_complete_copy_in_the_known_failing_pools(seed):
-    test_recoveries_and_drains_end(seed)
+@parametrize_trigger("stream_tokens", 1000, 32, "journal/planner-liveness.md")
+def test_cutover_has_a_complete_copy(stream_tokens):
+    """The pool asserts that each new owner has over 97% of the cache."""
+    pool = Pool([(1.0, 64)] * 2, 4, 0, "weights").run(5)
+    pool.stream_count, pool.stream_tokens = 300, stream_tokens
+    pool.nodes["node-00"].is_leaving = True
+    pool.run(60, transfer_factor=stream_tokens / 1000)
+    assert "node-00" not in pool.routes.get_layers()
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Workers' estimates of their ports, and the sources of weights at a cold start."""
 
 import asyncio
+import dataclasses
 from pathlib import Path
 
 import pytest
@@ -22,6 +23,11 @@ NODES = tuple(Node(name, 4, 0.9) for name in "abcd")
 SMALL_MODEL = replace(MODEL, layer_count=8, layer_weight_bytes=250_000_000)
 SHORT_LOAD = replace(LOAD, prompt_tokens=LengthDistribution(100, 0.5, 400), concurrency=16)
 PORT_BYTES_PER_S = 125e6 / ONE_MACHINE.scale
+
+
+def omit_search_cost(hardware):
+    """For the tests whose result depends on the instant of the first plan, and not on a search."""
+    return dataclasses.replace(hardware, search_step_cpu_s=0.0, search_cell_cpu_s=0.0)
 
 
 def get_estimate_ratios(run, port_bytes_per_s=PORT_BYTES_PER_S):
@@ -76,7 +82,8 @@ def test_a_cpu_quota_lowers_no_estimate(run, quota_s):
 
 def test_estimates_are_near_the_rate_of_a_port_that_one_burst_cannot_fill():
     scenario = create_scenario(NODES, SMALL_MODEL, SHORT_LOAD)
-    with start_run(scenario, SEPARATE_MACHINES, PoolOptions(), RunOptions(False, 2, 2)) as run:
+    hardware = omit_search_cost(SEPARATE_MACHINES)
+    with start_run(scenario, hardware, PoolOptions(), RunOptions(False, 2, 2)) as run:
         run.advance_to(40)
         ratios = get_estimate_ratios(run, 125e6).values()
     assert 0.75 < min(ratios) <= max(ratios) < 1.15
@@ -88,7 +95,8 @@ def test_desktops_without_layers_measure_their_ports_and_not_their_uplink():
     scenario = replace(
         create_scenario(NODES, SMALL_MODEL, SHORT_LOAD), nodes=nodes, network=network
     )
-    with start_run(scenario, ONE_MACHINE, PoolOptions(), RunOptions(False, 2, 2)) as run:
+    hardware = omit_search_cost(ONE_MACHINE)
+    with start_run(scenario, hardware, PoolOptions(), RunOptions(False, 2, 2)) as run:
         run.advance_to(5)
         assert not any(run.pool.workers[name].node.owned_layers for name in "xyz")
         assert min(get_estimate_ratios(run).values()) > 0.5

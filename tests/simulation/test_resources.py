@@ -5,6 +5,7 @@ import math
 
 import pytest
 
+from layerpool.coordinator.leadership.search_budget import SearchAccount, SearchBudget
 from layerpool.simulation.disk import Disk, FileContent
 from layerpool.simulation.hardware import Hardware
 from layerpool.simulation.links import Flow, Link
@@ -113,3 +114,14 @@ def test_callbacks_keep_their_order_across_a_freeze(world):
     process.set_frozen(False)
     world.clock.run_until(2)
     assert calls == ["older", "newer"]
+
+
+def test_search_steps_use_the_budget_of_their_coordinator(world):
+    """A slice of 30 ms holds 14 steps of 2.27 ms; the last one exceeds it."""
+    with world.activate(lambda text: None):
+        account = SearchAccount(SearchBudget())
+        account.cell_count = 800
+        account.add_credit(0.0, is_searching=True, is_recovering=False)
+        step_count = sum(account.try_run_step(lambda: None) for _ in range(100))
+    assert step_count == 14
+    assert world.driver.loop_cpu_s == pytest.approx(14 * 0.00227)

@@ -44,7 +44,7 @@ recovers_late = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=recovers_late), 7, 8])
+@pytest.mark.parametrize("seed", [1, 7, pytest.param(8, marks=recovers_late)])
 def test_throughput_of_three_full_nodes_returns_after_a_slowdown(seed):
     result = measure_slowdown(seed)
     assert not replace(result, recovery_s=None).is_missed, result

@@ -13,6 +13,10 @@ from layerpool.planner.packing import can_hold_model, count_max_tokens, select_r
 from layerpool.planner.parameters import PlannerParameters
 from layerpool.protocol.plans import Holding
 
+NEED_WINDOW_S = 10.0
+MIN_NEED_RATIO, NEED_RATIO, MAX_NEED_RATIO = 2.0, 3.0, 5.0
+"""Of the streams' present need: the most reserve that goes before second copies, and its range."""
+
 
 def get_holding_bytes(manifest: ModelManifest, holding: Holding, token_count: int) -> int:
     """Return the memory of `holding` with a cache of `token_count` tokens.
@@ -146,10 +150,13 @@ class CacheReserve:
 
     def __init__(self, manifest: ModelManifest, parameters: PlannerParameters) -> None:
         self.token_count = 0
+        self.peak_token_count = 0  # for the recent peak; more only after the load has fallen far
         self._manifest = manifest
         self._parameters = parameters
         self._desired_counts = WindowMaximum(parameters.load_window_s)
+        self._needed_counts = WindowMaximum(NEED_WINDOW_S)
         self._reserved_count = 0.0
+        self._max_count = 0.0  # of the reserve that goes before second copies
 
     def reset_hysteresis(self) -> None:
         """Forget the reserved token count.
@@ -166,12 +173,34 @@ class CacheReserve:
         headroom = parameters.cache_headroom
         if not 1 + headroom / 4 <= self._reserved_count / max(peak_count, 1) <= 1 + 3 * headroom:
             self._reserved_count = peak_count * (1 + headroom)
-        # Beyond that, one context and `predicted_count` get what two copies of the model leave.
-        idle_count = max(manifest.max_context_tokens, predicted_count)
-        # The copies of yielding nodes need gaps on the others, so those plan for a third copy.
-        sizes = [node.memory_bytes for node in view.nodes.values() if not node.is_yielding]
-        spare_bytes = sum(sizes) // (2 if len(sizes) == len(view.nodes) else 3)
-        spare_bytes -= manifest.weight_bytes
-        token_bytes = max(manifest.cache_bytes_per_token * manifest.layer_count, 1)
-        idle_count = min(idle_count, spare_bytes // token_bytes)
-        self.token_count = max(int(self._reserved_count), idle_count, manifest.min_context_tokens)
+        self.peak_token_count = int(self._reserved_count)
+        demand = view.demand
+        needed_count = demand.used_token_count + demand.expected_growth_token_count
+        needed_count = max(
+            needed_count + demand.max_waiting_token_count, manifest.min_context_tokens
+        )
+        need = self._needed_counts.record_value(now_s, needed_count)
+        if not MIN_NEED_RATIO <= self._max_count / need <= MAX_NEED_RATIO:
+            self._max_count = NEED_RATIO * need
+        # A forecast gets only the memory that two copies of the model leave.
+        forecast_count = max(manifest.max_context_tokens, predicted_count, self.peak_token_count)
+        self.token_count = max(
+            min(self.peak_token_count, int(self._max_count)),
+            min(forecast_count, _count_spare_entries(manifest, view)),
+            manifest.min_context_tokens,
+        )
+
+
+def _count_spare_entries(manifest: ModelManifest, view: PipelineView) -> int:
+    """Return the entries per layer with which the staying nodes hold two copies of the model."""
+    staying = [node for node in view.nodes.values() if not node.is_leaving]
+    sizes = [node.memory_bytes for node in staying if not node.is_yielding]
+    # The copies of yielding nodes need gaps on the others, so those plan for a third copy.
+    copy_count = 2 if len(sizes) == len(staying) else 3
+    entry_bytes, weight_bytes = max(manifest.cache_bytes_per_token, 1), manifest.weight_bytes
+    cache_count = copy_count * manifest.layer_count
+    return min(
+        (sum(sizes) - copy_count * weight_bytes) // (cache_count * entry_bytes),
+        # Each node wastes up to one cache, which matters if the standbys' weights are small.
+        (sum(sizes) - weight_bytes) // ((cache_count + len(sizes)) * entry_bytes),
+    )

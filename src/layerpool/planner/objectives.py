@@ -6,7 +6,12 @@ import numpy as np
 
 from layerpool.planner.cost_model import FloatArray
 from layerpool.planner.holdings import claim_plan
-from layerpool.planner.score import VIOLATION_PENALTY, PlanScorer, Reservation
+from layerpool.planner.score import (
+    LEAVING_RECEIVER_PENALTY,
+    VIOLATION_PENALTY,
+    PlanScorer,
+    Reservation,
+)
 from layerpool.planner.shifts import is_shift
 from layerpool.planner.target import Mode, Target
 
@@ -41,7 +46,13 @@ def create_step_scorer(target: Target) -> PlanScorer:
         reservations.append(Reservation(sizes, max(penalty, target.predict_gain() / 10)))
     # A leaving node's layers do not go to their standbys while better owners may become ready.
     penalties = parameters.min_gain * target.get_leaving_ratios() ** 3
-    return PlanScorer(snapshot, 0.0, reservations, _get_leaving_penalties(target, penalties))
+    scorer = PlanScorer(snapshot, 0.0, reservations, _get_leaving_penalties(target, penalties))
+    is_target_stable = not (target.is_outdated or target.is_move_overdue())
+    if target.mode is Mode.EVACUATING and is_target_stable and not snapshot.has_impaired_owner:
+        # No step undoes one that has freed memory for the target, or the two would alternate.
+        has_arrived = snapshot.plan[0] == target.plan[0]
+        scorer.penalties[0] += LEAVING_RECEIVER_PENALTY * (has_arrived & ~is_decode)
+    return scorer
 
 
 def create_target_scorer(target: Target) -> PlanScorer:

@@ -384,7 +384,11 @@ class PipelinePlanner:
         key = {name: (node.is_leaving, self.is_degraded(name)) for name, node in view.nodes.items()}
         if key != self._floor_key:
             self._floor_key, self._floor = key, CapacityFloor()
-        return self._floor.update_token_count(now_s, view.demand.imminent_token_count)
+        count = self._floor.update_token_count(now_s, view.demand.imminent_token_count)
+        reserve = self._reserve
+        if reserve.peak_token_count > reserve.token_count and not self._slowest_layer_s:
+            count = max(count, reserve.peak_token_count)  # or the next peak would move layers back
+        return count
 
     def _select_relays(
         self, view: PipelineView, usable_nodes: list[str], cut_links: Collection[Link]
@@ -434,6 +438,9 @@ class PipelinePlanner:
             nodes = ((node.memory_bytes, decision.holdings[node.name]) for node in snapshot.nodes)
             if (capacity := count_pipeline_capacity(self._manifest, nodes)) < snapshot.token_count:
                 limit = min(limit, capacity)
+            if target.routes.decode:  # further cache would make this target invalid again
+                min_count = self._manifest.min_context_tokens
+                limit = min(limit, max(snapshot.count_capacity(target.plan), min_count))
         return replace(decision, admission_limit=limit)
 
     def _describe_cutover(self, now_s: float, snapshot: Snapshot) -> str:

@@ -147,8 +147,10 @@ class Target:
         if has_changed := has_event or self.mode is not previous_mode:
             self.changed_at_s = self._progress_at_s = self._transferred_at_s = now_s
             self.is_outdated = True
-        elif previous and self.mode is Mode.RECOVERING and _has_lost_cache(previous, snapshot):
+        elif previous and self.mode is Mode.RECOVERING and self._has_lost_cache(previous):
             has_changed = self.is_outdated = True
+        if previous and snapshot.token_count < previous.token_count / 2:
+            has_changed = True  # more standbys fit
         self._record_progress()
         self._update_eviction()
         has_cutover = bool(previous and previous.view.routes != snapshot.view.routes)
@@ -165,6 +167,16 @@ class Target:
         is_ready = np.array([is_decode & snapshot.is_cached, is_prompt])
         is_ready &= ~snapshot.get_owner_masks(snapshot.plan)
         return is_ready.tobytes(), bool(snapshot.view.pinned_holdings)
+
+    def _has_lost_cache(self, previous: Snapshot) -> bool:
+        """Return whether a warm copy has gone, on which the search or the target may count.
+
+        The nodes are the same. The target itself evicts the copies that it does not need.
+        """
+        snapshot = self.snapshot
+        is_lost = (previous.is_cached > snapshot.is_cached).any(axis=0)
+        is_kept = (snapshot.get_owner_masks(self.plan)[0] & snapshot.is_cached).any(axis=0)
+        return bool((is_lost if self.is_outdated else is_lost & ~is_kept).any())
 
     def _update_exchange(self, now_s: float, snapshot: Snapshot) -> None:
         """Update `is_exchanging`.
@@ -276,14 +288,6 @@ class Target:
                 for node in self.snapshot.nodes
             ]
         )
-
-
-def _has_lost_cache(previous: Snapshot, snapshot: Snapshot) -> bool:
-    """Return whether a warm copy has gone, on which a search may have counted.
-
-    The nodes are the same.
-    """
-    return bool((previous.is_cached > snapshot.is_cached).any())
 
 
 def _get_mode(snapshot: Snapshot) -> Mode:

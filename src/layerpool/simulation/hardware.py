@@ -24,8 +24,8 @@ class Hardware:
     frame_cpu_s: float = 0.0  # event loop time for one frame, at each end
     byte_cpu_s: float = 0.0  # the same for one byte
     disk_byte_cpu_s: float = 0.0  # to read, write or hash one byte
-    search_step_cpu_s: float = 0.0  # event loop time for one step of the planner's search
-    search_cell_cpu_s: float = 0.0  # added to that step for each node and layer
+    search_step_cpu_s: float = 0.00175  # event loop time for one step of the planner's search
+    search_cell_cpu_s: float = 0.65e-6  # added to that step for each node and layer
     interference_ratio: float = 0.0  # time that computation loses for a second of event loop time
     steal_ratio: float = 0.0  # time that computation loses to the hypervisor, for a second of it
     steal_duration_s: float = 0.005  # mean of one such loss
