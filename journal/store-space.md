@@ -41,7 +41,8 @@ The log costs twice its files plus 86 MB, as measured each second. So a disk of 
 **SQLite.** A store that 0.5.0 had filled had 0 bytes free, and a WAL of 1,195 frames (4.9 MB) with 845 distinct pages, 140 of them beyond the file's end.
 A checkpoint needs those 140 pages before it frees anything. A copy of the WAL in the temporary directory was rejected, because that is usually the same disk.
 `store/wal_drain.py` applies what fits, moves the rest to the front, and truncates. Its test crashes it at every write. Deletions then failed for a second reason:
-`secure_delete` writes as much to the WAL as it deletes. After a full-disk error the commit is repeated with `secure_delete = FAST`, so those values stay in free pages.
+`secure_delete` writes as much to the WAL as it deletes. A retry with `secure_delete = FAST` after the error still failed 3 of 6 runs, because the WAL had by then taken the space
+of its own checkpoint again. Below 6 MB free, the store now uses that mode and checkpoints every 32 pages: 12 of 12 runs passed. Deleted values then stay in free pages.
 
 **etcd.** A recovery copies the directory, and a rejoin keeps the old one.
 

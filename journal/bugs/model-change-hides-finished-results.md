@@ -10,7 +10,7 @@
 that. Rendering all results before the change was rejected, because streams and log probabilities would need a second format. A file on each disk would be missing after
 a join or a restore.
 
-**Cost.** One compressed tokenizer in the store for each model, never deleted. If a stopped pool's model is changed before this release has ever served it, the first
-start needs the earlier `--model`. Results that an earlier release's change has hidden stay hidden.
+**Cost.** One compressed tokenizer in the store for each model, never deleted. A second tester changed the model of a stopped pool of 0.5.0, whose tokenizer nobody had
+stored. `change-model` now takes it from the import. The store never names any other model's directory, so the command then asks for one start with that `--model`.
 
 **Test.** tests/batches/test_model_change.py, and `test_model_change_keeps_keys_and_workers`.

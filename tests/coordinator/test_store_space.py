@@ -173,6 +173,14 @@ async def test_large_deletion_succeeds_on_a_full_disk(mount_disk):
         assert not await store.get_prefix("key/")
 
 
+async def test_wal_leaves_a_low_disk_the_space_for_its_checkpoint(mount_disk):
+    """The commits add 0.4 MB to the database, and write 4 MB to the WAL."""
+    async with SqliteStore(mount_disk("c0", 2) / "store.sqlite", has_reserve=True) as store:
+        for index in range(200):
+            await store.commit({f"key/{index}": bytes(2000)})
+        assert len(await store.get_prefix("key/")) == 200
+
+
 async def test_exceeded_user_quota_releases_the_reserve(tmp_path, monkeypatch):
     """SQLite reports EDQUOT as an I/O error, and the disk has free space."""
     reserve_path = tmp_path / f"store.sqlite{RESERVE_FILE_SUFFIX}"

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.coordinator.command_pool import CommandPool, read_events
+from tests.coordinator.test_model_change import create_model
 from tests.upgrade.stored_pool import (
     RELEASES,
     check_batches,
@@ -101,6 +102,30 @@ def test_coordinator_that_starts_late_adds_its_usage_beside_a_busy_ledger(tmp_pa
         counts = {"request_count": request_count, "completion_token_count": 3 * request_count}
         listing = {"keys": [limited, {"id": keys["default"]["id"], **counts}]}
         wait_for_key_listing(pool, expected, listing)
+
+
+@pytest.mark.parametrize("has_import", [True, False])
+def test_model_change_during_an_upgrade_keeps_finished_responses(tmp_path, has_import):
+    """Without its import, the earlier model's tokenizer comes from a later start's --model."""
+    with CommandPool(tmp_path) as pool:
+        expected = extract_fixture(pool, "sqlite", "0.5.0")
+        if not has_import:
+            [path] = tmp_path.glob("c0/models/*/")
+            path.rename(tmp_path / "earlier")
+        model_path = create_model(pool, "second", 2)
+        pool.run_command("change-model", model_path, "--data-directory", tmp_path / "c0")
+        pool.start_coordinator(0, model_path)
+        pool.wait_for_log("c0", "layerpool confirm")
+        pool.run_command("confirm", "--data-directory", tmp_path / "c0")
+        pool.wait_for_status(expected["access"]["admin_key"], lambda status: True)
+        if not has_import:
+            pool.kill_nodes("c0")
+            pool.start_coordinator(0, tmp_path / "earlier")
+            pool.start_worker("desk-0", "--name", "desk-0")
+            pool.wait_for_status(expected["access"]["admin_key"])
+        response = expected["responses"]["finished"]
+        actual = pool.send_request(f"/v1/responses/{response['id']}", expected["keys"]["user"])
+        assert actual["output"] == response["output"]
 
 
 def test_stored_schema_bound_answers_are_unchanged(tmp_path):

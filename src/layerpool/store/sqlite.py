@@ -43,6 +43,7 @@ from layerpool.store.watch import Watch, WatchSet
 SCHEMA_VERSION = 2
 MAX_COPY_ATTEMPT_COUNT = 5
 WAL_HEADER_BYTES = 32
+WAL_PAGE_COUNT, LOW_DISK_WAL_PAGE_COUNT = 1000, 32  # between two checkpoints
 OPERATION_TIMEOUT_S = 5.0
 WAL_TRUNCATION_INTERVAL_S = 60.0
 ERROR_LOG_INTERVAL_S = 10.0
@@ -128,6 +129,7 @@ class SqliteStore:
         self._watches = WatchSet()
         self._capacity = StoreCapacity("free space on the coordinator's disk")
         self._next_measurement_s = 0.0
+        self._is_disk_low = False
         self._wal_truncation_s = time.monotonic()
 
     async def __aenter__(self) -> SqliteStore:
@@ -403,12 +405,19 @@ class SqliteStore:
         if self._reserve and self._reserve.release_space():
             logger.error("%s", self._describe_full_disk())
         self._truncate_wal()
-        # To overwrite a deleted value, the WAL would need space of the same size.
-        self._connection.execute("PRAGMA secure_delete = FAST")
-        try:
-            self._commit_writes(writes, ended_lease_ids)
-        finally:
-            self._connection.execute("PRAGMA secure_delete = ON")
+        self._limit_wal(True)
+        self._commit_writes(writes, ended_lease_ids)
+
+    def _limit_wal(self, is_disk_low: bool) -> None:
+        """On a low disk, keep the WAL from taking the space that its own checkpoint needs.
+
+        To overwrite a deleted value, the WAL would need space of the same size.
+        """
+        if is_disk_low != self._is_disk_low:
+            page_count = LOW_DISK_WAL_PAGE_COUNT if is_disk_low else WAL_PAGE_COUNT
+            self._connection.execute(f"PRAGMA wal_autocheckpoint = {page_count}")
+            self._connection.execute(f"PRAGMA secure_delete = {'FAST' if is_disk_low else 'ON'}")
+            self._is_disk_low = is_disk_low
 
     def _commit_writes(self, writes: list[_Operation], ended_lease_ids: set[int]) -> None:
         with self._connection:
@@ -440,6 +449,7 @@ class SqliteStore:
             if self._reserve:
                 self._reserve.allocate_space(free_bytes)
                 free_bytes = 0 if self._reserve.is_released else free_bytes
+            self._limit_wal(free_bytes < RESERVE_BYTES)
             quota_bytes = max(page_count * page_bytes + free_bytes, RESERVE_BYTES)
             used_bytes = (page_count - free_page_count) * page_bytes
             self._capacity.record_measurement(used_bytes, quota_bytes)

@@ -26,7 +26,11 @@ from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.config import CoordinatorConfig
 from layerpool.coordinator.identity.access import ChangeModel
 from layerpool.coordinator.model_files.layer_files import SCAN_INTERVAL_S, run_in_daemon_thread
-from layerpool.coordinator.model_files.model_source import open_or_import_model, pin_source
+from layerpool.coordinator.model_files.model_source import (
+    IMPORTS_DIRECTORY_NAME,
+    open_or_import_model,
+    pin_source,
+)
 from layerpool.coordinator.model_files.pool_model import (
     check_model_files,
     find_pool_model,
@@ -44,8 +48,8 @@ from layerpool.coordinator.storage.control_state import (
 from layerpool.coordinator.storage.policy import POLICY_KEY, ModelIdentity, PolicyCache, PoolPolicy
 from layerpool.coordinator.storage.pool_store import open_pool_store
 from layerpool.errors import LayerpoolError
-from layerpool.gateway.requests.stored_models import save_model
-from layerpool.models.directory import ModelDirectory
+from layerpool.gateway.requests.stored_models import MODEL_PREFIX, save_model
+from layerpool.models.directory import ModelDirectory, open_model
 from layerpool.models.files import ModelError
 from layerpool.models.interface import Model, ModelManifest
 from layerpool.protocol.plans import PoolLayout
@@ -89,10 +93,26 @@ async def request_model_change(data_directory: Path, source: str) -> ModelIdenti
         with inherit_directory_owner(data_directory):
             async with open_pool_store(data_directory) as store:
                 policies = PolicyCache(data_directory / POLICY_FILE_NAME)
+                await _save_replaced_model(store, policies, data_directory)
                 await policies.update_policy(
                     store, lambda policy: policy.change_model(model, source)
                 )
     return model
+
+
+async def _save_replaced_model(store: Store, policies: PolicyCache, data_directory: Path) -> None:
+    """Store the tokenizer of a pool that only an earlier release has served."""
+    if await store.list_revisions(MODEL_PREFIX, 1):
+        return
+    policy = await policies.refresh_policy(store)
+    for path in Path(policy.model_source), *(data_directory / IMPORTS_DIRECTORY_NAME).glob("*/"):
+        with contextlib.suppress(ModelError, OSError):
+            if policy.model.is_same_model(identify_model(model := open_model(path))):
+                return await save_model(store, model)
+    logger.warning(
+        "to keep the finished results of %s readable, start the coordinator once with that --model",
+        policy.model_name,
+    )
 
 
 def check_model_access(request: CheckModel, data_directory: Path) -> None:
@@ -193,6 +213,8 @@ async def prepare_pool_model(
                 await policies.refresh_policy(store)
             await asyncio.sleep(POLL_INTERVAL_S)
             continue
+        with contextlib.suppress(StoreUnavailableError):  # an earlier release may have served it
+            await save_model(store, model)
         logger.warning(
             "the pool's model was changed from %s to %s; loading it, and ignoring --model %s",
             identity.name,

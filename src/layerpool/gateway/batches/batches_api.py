@@ -147,19 +147,19 @@ class BatchesApi:
         batch = await self._creations.create_once(
             key_id,
             call,
-            partial(self._read_uncancelled_batches, key_id),
+            partial(self._read_repeatable_batches, key_id),
             partial(self._prepare_batch, key_id, body, call),
         )
         return create_json_response(_describe_batch(batch, None))
 
-    async def _read_uncancelled_batches(self, key_id: str) -> list[BatchRecord]:
-        """The caller of a cancelled batch has received its id, so no retry can refer to it."""
+    async def _read_repeatable_batches(self, key_id: str) -> list[BatchRecord]:
+        """A batch that was cancelled, has expired or has failed is no answer to a retry."""
         tickets, prefix = await self._read_tickets(), layout.get_batch_key(key_id, "")
         batches = (await layout.read_values(self._store, prefix, BatchRecord)).values()
         return [
             batch
             for batch in batches
-            if tickets.get(batch.batch_id, batch).cancelling_unix_s is None
+            if not batch.ending and tickets.get(batch.batch_id, batch).cancelling_unix_s is None
         ]
 
     async def _prepare_batch(

@@ -260,9 +260,12 @@ class BatchRun:
     async def _end_lines(self, failure: Failure) -> None:
         """Give each remaining line its result: its answer if that is complete, or `failure`."""
         self._lines.clear()
-        for requests in await self._load_requests(self._writer.batch.open_indexes):
-            for request in requests:
-                self._service.ledger.cancel_request(request)
+        open_indexes = self._writer.batch.open_indexes
+        for start in range(0, len(open_indexes), OPEN_STEP_LINE_COUNT):
+            indexes = open_indexes[start : start + OPEN_STEP_LINE_COUNT]
+            for requests in await self._load_requests(indexes):
+                for request in requests:
+                    self._service.ledger.cancel_request(request)
         async for lines in self._read_unfinished_lines():
             group = [_StartedLine(_create_label(line), requests) for line, requests in lines]
             for started in group:
