@@ -142,20 +142,29 @@ class Load:
         path = f"/admin/keys/{key.id}"
         await self.client.read_json("PATCH", path, self.client.admin_key, json=key.settings)
 
-    async def _audit_reservations(self, key):
-        """The first limit has room for any leaked reservation, which a lower one would end."""
+    async def _read_used_count(self, key):
         usage = (await self.client.read_usages())[key.id]
-        used_count = usage["prompt"] + usage["output"]
-        await self._set_daily_limit(key, used_count + AUDIT_TOKEN_COUNT)
+        return usage["prompt"] + usage["output"]
+
+    async def _measure_reserved_count(self, key):
+        """The limit has room for any leaked reservation, which a lower one would end."""
+        await self._set_daily_limit(key, await self._read_used_count(key) + AUDIT_TOKEN_COUNT)
         body = await self.client.read_json(
             "POST", "/v1/responses", key.secret, json=ONE_TOKEN_RESPONSE
         )
         prompt_count, output_count = body["usage"]["input_tokens"], body["usage"]["output_tokens"]
         key.add_usage(prompt_count, output_count)
-        reserved_count = AUDIT_TOKEN_COUNT - prompt_count - body["max_output_tokens"]
-        message = f"idle key {key.id} has reserved {reserved_count} tokens"
-        require_promise(not reserved_count, "limits", message)
-        used_count += prompt_count + output_count
+        return AUDIT_TOKEN_COUNT - prompt_count - body["max_output_tokens"]
+
+    async def _audit_reservations(self, key):
+        """A killed gateway's reservations last until its timeout, and leaked ones for an hour."""
+        deadline_s = get_time_s() + SETTLE_TIMEOUT_S
+        while reserved_count := await self._measure_reserved_count(key):
+            message = f"idle key {key.id} has reserved {reserved_count} tokens"
+            self.client.log_event(message)
+            require_promise(get_time_s() < deadline_s, "limits", message)
+            await asyncio.sleep(1)
+        used_count = await self._read_used_count(key)
         await self._set_daily_limit(key, used_count + 1 + PROBE_TOKEN_COUNT)
         token_count = await self._send_probe(key, max_tokens=2 * PROBE_TOKEN_COUNT)
         message = f"idle key {key.id} got {token_count} of its last {PROBE_TOKEN_COUNT} tokens"

@@ -115,7 +115,7 @@ async def boot_old_images(pool, load, is_kept):
         client.restore_times_s += [get_time_s()] * may_answer
         start_on_disks(pool, disks)
     await faults.wait_for_service(load)
-    await require_key_status(load, revoked_key, 200 if is_kept else 401)
+    await require_key_status(load, revoked_key, 401)
 
 
 async def boot_old_majority(pool, load):
