@@ -11,7 +11,8 @@ from layerpool.ledger.ledger import (
     MAINTENANCE_INTERVAL_S,
     MAX_CONTINUED_REQUEST_COUNT,
 )
-from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, NewChoice, RequestPhase, Usage
+from layerpool.protocol.context_limits import ContextLimits
+from layerpool.protocol.ledger import GRANT_TOKEN_COUNT, NewChoice, Report, RequestPhase, Usage
 from tests.ledger.harness import PROMPT_TOKEN_COUNT, LedgerHarness, create_admission
 from tests.ledger.test_ledger import count_charged_tokens, start_request
 
@@ -122,6 +123,19 @@ def test_interrupted_stream_keeps_its_reservation_only_if_a_new_limit_has_room(
     harness.send_report("a", "request", "interrupted")
     change_limits(harness, max_tokens_per_day=limit)
     assert harness.read_state("request").reserved_count == expected_count
+
+
+def test_response_that_waits_for_memory_yields_its_reservation():
+    harness = start_request({"max_tokens_per_day": 1000}, is_background=True)
+    harness.apply_report("a", Report("request", 1, "oversized", required_token_count=100))
+    assert harness.admit_request("a", create_admission("short", max_tokens=50)) is None
+    harness.ledger.apply_context_limits(ContextLimits(present_count=2000))
+    run_tick(harness)
+    assert use_grants(harness, "short") == 50
+    assert use_grants(harness, "request") == 1000 - 2 * PROMPT_TOKEN_COUNT - 50
+    harness.advance_day()
+    run_tick(harness)
+    assert use_grants(harness, "request") == 1000 - PROMPT_TOKEN_COUNT
 
 
 @pytest.mark.parametrize("is_background", [False, True])
