@@ -16,10 +16,12 @@ depend on what a coordinator can reach. Between the two, a request waits. The le
 | A desktop whose memory is unknown, as after an upgrade | It may have any amount | It is known from its first report. |
 | A pool that is being set up | Nothing fails for 30 s after the known memory changes | The first desktop would otherwise fail the lines that the second can hold. |
 | Where does a long line wait? | Unadmitted, as its index and length | Admitted, 5,000 such lines would hold store space and daily tokens, and block the short ones by those. The input is read again when memory returns. |
+| Does a waiting background response keep its daily reservation? | Yes | No failure of the pool ends a reservation: the key's other requests could otherwise delay the response past midnight. |
 | Is the wait stored? | No | A new ledger starts the request once, and the leader refuses it again without computing it. No format changes. |
 | A leader refuses a request although the present limit holds it | It is tried again every 30 s | The running plan may lack room that another plan has. |
 
 **Costs.** An interactive prompt that only a temporary cap excludes now gets 503 instead of 400. Long lines wait until the other lines of their batch have been admitted.
 A desktop that never returns keeps such requests waiting until an administrator removes it, as before.
+A waiting response without `max_output_tokens` can hold its key's whole daily limit: a tester (a model) got a 429 in an idle pool at 2,401 of 30,000 used tokens.
 
-None of the alternatives in the table was built.
+Of the alternatives in the table, only the release of that reservation was built. It ended that 429, and was reverted for the reason above.

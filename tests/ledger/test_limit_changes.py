@@ -125,15 +125,13 @@ def test_interrupted_stream_keeps_its_reservation_only_if_a_new_limit_has_room(
     assert harness.read_state("request").reserved_count == expected_count
 
 
-def test_response_that_waits_for_memory_yields_its_reservation():
+def test_response_that_waits_for_memory_keeps_its_reservation():
     harness = start_request({"max_tokens_per_day": 1000}, is_background=True)
     harness.apply_report("a", Report("request", 1, "oversized", required_token_count=100))
-    assert harness.admit_request("a", create_admission("short", max_tokens=50)) is None
-    harness.ledger.apply_context_limits(ContextLimits(present_count=2000))
     run_tick(harness)
-    assert use_grants(harness, "short") == 50
-    assert use_grants(harness, "request") == 1000 - 2 * PROMPT_TOKEN_COUNT - 50
-    harness.advance_day()
+    assert harness.read_state("request").phase is RequestPhase.WAITING
+    assert harness.admit_request("a", create_admission("newer")).code == "daily_tokens_reserved"
+    harness.ledger.apply_context_limits(ContextLimits(present_count=2000))
     run_tick(harness)
     assert use_grants(harness, "request") == 1000 - PROMPT_TOKEN_COUNT
 

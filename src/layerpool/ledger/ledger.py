@@ -404,14 +404,15 @@ class RequestLedger:
             self._stop_unread_request(request, is_interrupted=report.status == "interrupted")
 
     def _wait_for_memory(self, request: Request, token_count: int) -> None:
-        """Take the request's slot, its share of the queue, and its reserved tokens."""
+        """Take the request's slot and its share of the queue, and a line's reserved tokens."""
         if reason := self._context_limits.explain_permanent_shortage(token_count):
             request.set_failure(Failure("generation_failed", reason))
             return
         request.set_phase(RequestPhase.WAITING)
         request.required_token_count, state = token_count, request.state
-        grants = dict.fromkeys(state.grants, 0)
-        request.update_state(grants=grants, reserved_count=state.token_count)
+        if state.is_batch_line:
+            grants = dict.fromkeys(state.grants, 0)
+            request.update_state(grants=grants, reserved_count=state.token_count)
 
     def _add_grant(self, gateway_id: str, request: Request) -> None:
         """Start or resume a request. A gateway that returns takes its lost grant back."""
@@ -486,7 +487,7 @@ class RequestLedger:
         return True
 
     def _extend_reservation(self, request: Request) -> None:
-        """Reserve free tokens for a line that has grown, or after a reservation has shrunk."""
+        """Reserve free tokens for a line that has grown, or after a close or a lowered limit."""
         state = request.state
         self._index_request(request)  # a new line's own reservation is not free
         free_count = self.accounts.count_free_tokens(state.key_id)
