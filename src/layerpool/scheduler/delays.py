@@ -31,6 +31,8 @@ MIN_OVERFLOW_RATIO = 1.3  # to the prefill that only the decode route can comput
 BACKLOG_DECAY_S = 8.0
 MERGE_PAYBACK_S = 20.0
 """A lower count makes streams wait for the next microbatch, and must gain that within this time."""
+MAX_MERGE_GAP_S = 2.4
+"""Of the streams that then wait, unless the present gap is longer. A pause of 3 s is too long."""
 LONG_DRAIN_S = 20.0
 """A backlog of this duration counts twice, since the long prompts wait for all of it."""
 CHUNK_TOKEN_COUNTS = np.geomspace(8, 512, 13)
@@ -96,7 +98,11 @@ class DelayCost:
             gap_weight += idle_ratio * self.prefill.waiting_count
         merge_s = np.where(model.counts < self.microbatch_count, cycles.gap_s / model.counts, 0.0)
         merge_ratios = 1 + merge_s / MERGE_PAYBACK_S
-        is_allowed = cycles.gap_s <= max(max_gap_s, (merge_ratios * cycles.gap_s).min()) + 1e-6
+        present_index = min(self.microbatch_count, len(model.counts)) - 1
+        max_merge_gap_s = max(MAX_MERGE_GAP_S, cycles.gap_s[present_index, 0])
+        is_pause = (model.counts <= present_index) & (cycles.gap_s + merge_s > max_merge_gap_s)
+        gap_s = np.where(is_pause, np.inf, cycles.gap_s)
+        is_allowed = gap_s <= max(max_gap_s, (merge_ratios * gap_s).min()) + 1e-6
         costs = np.where(is_allowed, gap_weight * merge_ratios * cycles.queued_gap_s, np.inf)
         costs += self.decode_weight / np.maximum(prefill_counts / cycles.queued_gap_s, 1e-6)
         if self.prompt_model:
