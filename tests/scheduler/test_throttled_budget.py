@@ -1,11 +1,14 @@
 """Each microbatch costs a throttled node CPU quota, so more of them do not shorten its gap."""
 
+import numpy as np
 import pytest
 
-from layerpool.planner.interface import Routes
-from layerpool.protocol.measurements import ProbeResult
+from layerpool.planner.interface import PipelineTiming, Routes
+from layerpool.protocol.measurements import LayerCost, ProbeResult
 from layerpool.protocol.plans import create_stages
 from layerpool.scheduler.budget import BudgetPolicy
+from layerpool.scheduler.cycles import DecodeModel, Work
+from layerpool.scheduler.delays import DelayCost
 from layerpool.scheduler.demand import Demand, TierDemand
 from tests.planner.pools import Pool
 
@@ -81,3 +84,21 @@ def test_prefill_leaves_a_margin_for_a_slowdown():
     budget = compute_healthy_budget(20_000)
     stage_work_s = 40 * budget.layer_duration_s * budget.microbatch_count
     assert stage_work_s / 0.3 <= 3
+
+
+@pytest.mark.parametrize(("stream_count", "expected_count"), [(8, 2), (20, 3)])
+def test_microbatches_merge_only_if_no_stream_then_pauses(stream_count, expected_count):
+    """A waiting prompt favors two microbatches. With 20 streams, their gap is already 2.2 s."""
+    timing = PipelineTiming(LayerCost(0.002, 0.008, 0.0), 13.1, 16.9, 0, 0, 0)
+    cost = DelayCost(
+        decode_model=DecodeModel(timing, stream_count),
+        prompt_model=None,
+        running_count=stream_count,
+        microbatch_count=3,
+        prefill=Demand(),
+        decode_weight=1000.0,
+        prompt_weight=0.0,
+        prompt_token_count=0.0,
+    )
+    sizes = cost.select_sizes(Work(stream_count, 0), np.array([[0.0], [2.0], [1.0]]), 3.0)
+    assert sizes.microbatch_count == expected_count

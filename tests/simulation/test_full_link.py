@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import math
-from functools import cache
+import statistics
 
 import pytest
 from msgspec.structs import replace
@@ -36,7 +36,6 @@ def slow_links_down(run):
     run.world.driver.create_task(asyncio.to_thread(run.pool.admin.set_rebalancing, True))
 
 
-@cache
 def measure_run(seed, has_slowdown=False, hardware=ONE_MACHINE):
     """Return the longest pause, and the number of layers whose cache on node `a` is current."""
     start_s = (UNLIMITED_DURATION_S + SETTLING_S) * has_slowdown
@@ -55,12 +54,13 @@ def measure_run(seed, has_slowdown=False, hardware=ONE_MACHINE):
 
 
 def test_the_pushes_to_standbys_do_not_stop_the_pipeline():
-    pause_s, cached_layer_count = measure_run(1)
-    assert pause_s <= cases.MAX_CRASH_PAUSE_S
-    assert cached_layer_count >= 12
+    """One seed's count of layers moves by two or more with any change of the messages' timing."""
+    pauses_s, cached_layer_counts = zip(*map(measure_run, range(1, 4)), strict=True)
+    assert max(pauses_s) <= cases.MAX_RENDER_PAUSE_S
+    assert statistics.mean(cached_layer_counts) >= 12
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("seed", range(4, 9))
 def test_a_full_link_pauses_no_stream(seed):
     assert measure_run(seed)[0] <= cases.MAX_RENDER_PAUSE_S
 

@@ -244,6 +244,26 @@ async def test_late_answers_suspend_only_a_third_copy_which_then_catches_up(pipe
     await replica.wait_for_entries(1, 100)
 
 
+async def test_cold_copy_on_a_full_link_gets_pushes_only_near_its_end(pipeline):
+    decode, _, replica = pipeline.replicas.values()
+    await pipeline.start_replication(NAMES[:2])
+    decode.write_entries(1, 0, 4000)
+    follower, entry_counts = replica.follower, []
+    follower._push_limiter = mock.Mock(max_bytes_per_s=1e6, suspended_at_s={})
+    follower._push_limiter.is_due.return_value = False
+    subscribe_layer = follower._subscribe_layer
+
+    def record_subscription(layer):
+        entry_counts.append(replica.cache.count_entries(layer))
+        subscribe_layer(layer)
+
+    follower._subscribe_layer = record_subscription
+    await pipeline.replicas["prompt"].wait_for_entries(1, 4000)
+    pipeline.assign_layer(NAMES)
+    await wait_until(lambda: len(decode.get_subscriptions()) == 2)
+    assert min(entry_counts) >= 3600
+
+
 async def test_a_lost_push_is_pulled_without_the_entries_after_it(pipeline):
     decode, prompt, replica = pipeline.replicas.values()
     await pipeline.start_replication(NAMES)

@@ -57,6 +57,7 @@ RETRY_DELAY_S = 0.1
 LATE_ANSWER_S = 0.6
 SUSPENSION_DURATION_S = 8.0
 IDLE_CHECK_INTERVAL_S = 5.0
+MIN_SUBSCRIBED_RATIO = 0.9  # of a source's entries, on a link that pushes nearly fill
 SHEDDING_PUSH_SHARE = 0.25  # of a slow port, while layers move away from it
 
 logger = logging.getLogger(__name__)
@@ -351,6 +352,16 @@ class CacheFollower:
             for name in self._writers.get(layer, ()):
                 self._sources[name].needs_request.set()
 
+    def _must_copy_first(self, backlog: Backlog) -> bool:
+        """Return whether a cold layer gets no pushes yet, since they would fill the link.
+
+        Pushes precede all copies, so those of several cold layers would let none complete.
+        """
+        cache, layer = backlog.cache, backlog.layer
+        if self._push_limiter.max_bytes_per_s == math.inf or layer not in cache.layers:
+            return False
+        return cache.count_entries(layer) < MIN_SUBSCRIBED_RATIO * backlog.source_entry_count
+
     def _subscribe_layer(self, layer: int) -> None:
         is_pending = layer not in self._live_layers and layer not in self._prompt_layers
         is_pending &= layer in self._node.holdings and not self._node.holdings[layer].is_deferred
@@ -618,7 +629,8 @@ class CacheFollower:
             grant = await client.wait_for_grant(priority, is_throttled)
             if not grant or backlog.layer not in source.layers:
                 continue
-            self._subscribe_layer(backlog.layer)
+            if not self._must_copy_first(backlog):
+                self._subscribe_layer(backlog.layer)
             segment = self._pulls.start_pull(backlog, max(1, grant.size_bytes // entry_bytes))
             pull = CachePull(self._node.stamp, segment, priority.traffic_class, grant.bytes_per_s)
             try:
