@@ -1,9 +1,11 @@
-# Equal prompts in one request gave equal samples without a seed
+# With a list of prompts, choice `i` did not have the documented seed
 
-**Found by.** An independent tester (a model) of the clients. LangChain's `batch` sends such lists.
+**Found by.** An independent tester (a model) of the clients. Equal prompts in one request, as LangChain's `batch` can send them, gave equal samples.
 
-**Cause.** The seeds started again for each prompt, also if the pool had drawn the first one. The manual gave only the rule `seed + i`.
+**Cause.** The seeds start again for each prompt, so that a prompt has the tokens that it would have alone. The manual gave only the rule `seed + i`.
 
-**Fix.** Without `seed`, choice `i` has the reported seed plus `i`. With it, each prompt keeps the seeds that it would have alone, so existing programs keep their tokens. The manual has both rules.
+**Fix.** The manual has the whole rule. `n` gives independent samples.
 
-**Test.** `test_prompts_share_seeds_only_if_the_request_has_one` in `tests/gateway/test_completions.py`.
+**Undone.** Distinct seeds for a request without a `seed`. Sending the reported seed then no longer reproduced the answer, which another tester's checker showed.
+
+**Test.** `test_reported_seed_reproduces_a_list_of_prompts` in `tests/gateway/test_completions.py`.

@@ -269,10 +269,9 @@ async def test_reader_that_never_reads_is_suspended_then_dropped(start_gateway, 
     assert 0 < received.count(b"data: ") < 100_000
 
 
-@pytest.mark.parametrize(("seed", "expected_offsets"), [(7, [0, 1, 0, 1]), (None, [0, 1, 2, 3])])
-async def test_prompts_share_seeds_only_if_the_request_has_one(
-    gateway, post, seed, expected_offsets
-):
-    answer = await read_json(post(prompt=["a", "a"], n=2, seed=seed, max_tokens=2))
-    seeds = [stream.request.sampling.seed for stream in gateway.backend.streams]
-    assert sorted(value - answer["seed"] for value in seeds) == sorted(expected_offsets)
+async def test_reported_seed_reproduces_a_list_of_prompts(post):
+    answer = await read_json(post(prompt=["a", "a"], n=2, max_tokens=8))
+    texts = [get_expected_text(answer["seed"] + offset, 8) for offset in (0, 1, 0, 1)]
+    assert [choice["text"] for choice in answer["choices"]] == texts
+    repeated = await read_json(post(prompt=["a", "a"], n=2, max_tokens=8, seed=answer["seed"]))
+    assert repeated["choices"] == answer["choices"]

@@ -87,9 +87,7 @@ def _create_records(admission: Admission, model: Model) -> list[RequestRecord]:
     records = []
     for choice_index in range(choice_count):
         prompt_index, sample_index = divmod(choice_index, choices_per_prompt)
-        # Without a seed, equal prompts must still give independent samples.
-        seed_offset = choice_index if body.seed is None else sample_index
-        seed = (first_seed + seed_offset + 2**63) % 2**64 - 2**63
+        seed = (first_seed + sample_index + 2**63) % 2**64 - 2**63
         options, answer_syntax = settings[reasonings[prompt_index]]
         request = GenerationRequest(
             request_id=get_choice_id(admission.request_id, choice_index),
