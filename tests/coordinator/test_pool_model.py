@@ -11,10 +11,15 @@ from layerpool.coordinator.administration.model_change import CheckModel, reques
 from layerpool.coordinator.administration.ownership import act_as_directory_owner
 from layerpool.coordinator.commands import call_local_coordinator
 from layerpool.coordinator.model_files import model_source
-from layerpool.coordinator.model_files.pool_model import identify_model, load_pool_model
+from layerpool.coordinator.model_files.pool_model import (
+    find_pool_model,
+    identify_model,
+    load_pool_model,
+)
 from layerpool.coordinator.state import POLICY_FILE_NAME
 from layerpool.coordinator.storage.policy import PolicyCache
 from layerpool.errors import LayerpoolError
+from layerpool.models.directory import open_model
 from layerpool.models.llama import import_checkpoint
 from tests.coordinator.command_pool import CommandPool
 from tests.coordinator.local_node import LocalNode
@@ -177,3 +182,13 @@ def test_earlier_directory_of_equal_weights_is_not_needed(tmp_path, checkpoint_p
         body = {"prompt": [1, 2], "max_tokens": 2, "ignore_eos": True}
         answer = pool.send_request("/v1/completions", access["api_key"], body)
         assert answer["usage"]["completion_tokens"] == 2
+
+
+def test_model_is_found_after_its_link_has_changed(checkpoint_path, tmp_path):  # noqa: F811
+    import_checkpoint(str(checkpoint_path), tmp_path / "v2")
+    (link := tmp_path / "current").symlink_to(tmp_path / "v2")
+    identity = identify_model(open_model(link))
+    assert find_pool_model(identity, str(link), tmp_path).path == tmp_path / "v2"
+    link.unlink()
+    link.symlink_to(tmp_path / "v3")
+    assert find_pool_model(identity, str(link), tmp_path).path == tmp_path / "v2"

@@ -74,6 +74,13 @@ def test_one_missing_worker_moves_its_pipeline_only_if_that_restores_it(is_neede
     assert ("a" not in roles.list_candidates(state)[0]) == (is_needed and not is_off)
 
 
+def test_cut_pair_leaves_no_pipeline_with_a_coordinator_that_cannot_run_it():
+    state = create_state("abc", [("a", "b"), ("b", "a")], {"c": ALL_WORKERS - {"w0"}}, {"c": [0]})
+    state.ledger = state.leaders[0] = format_claim("c", 1), 1
+    candidates = roles.list_candidates(state)
+    assert (candidates[0], candidates["ledger"]) == (["a"], ["a", "c"])
+
+
 def test_resignation_is_delayed_and_then_final(monkeypatch):
     tracker, claim = roles.RoleTracker(), (format_claim("a", 1), 7)
     healthy, isolated = create_state("abc"), create_state("abc", [("b", "a"), ("c", "a")])

@@ -26,6 +26,7 @@ from tests.coordinator.test_store_guard import (  # noqa: F401
     store,
 )
 from tests.coordinator.witnessed_pool import OUTDATED_TEXT, WitnessedPool
+from tests.known_issues import parametrize_trigger
 
 
 def create_policy(token_ids, **revoked_nodes):
@@ -41,7 +42,7 @@ def list_valid_tokens(policy, name):
 
 @pytest.mark.parametrize(
     ("own_tokens", "last_token", "expected"),
-    [("ab", "b", "cd"), ("ab", "c", "d"), ("ab", "d", ""), ("abx", "b", "x"), ("abx", "c", "x")],
+    [("ab", "b", "cd"), ("ab", "c", "d"), ("ab", "d", ""), ("abx", "b", "cdx"), ("abx", "c", "x")],
 )
 def test_only_a_later_token_validates_a_revoked_name(own_tokens, last_token, expected):
     """The lost store had the tokens c and d. The restored one has created x since."""
@@ -52,8 +53,19 @@ def test_only_a_later_token_validates_a_revoked_name(own_tokens, last_token, exp
     assert [token.token_id for token in policy.tokens if not token.is_revoked] == [*own_tokens[1:]]
 
 
-def test_lost_token_undoes_no_revocation_from_after_the_restore():
-    policy = create_policy("ab", stolen=2)
+@parametrize_trigger(
+    "first_token_ids", "abc", "ab", "the restored store never learns the later token"
+)
+def test_worker_that_enrolled_again_stays_if_an_outdated_one_connects_first(first_token_ids):
+    policy = create_policy("ab")
+    for token_ids in first_token_ids, "abc":
+        revoke_in_policy(policy, Revocations((), (("desk", "b"),), (), tuple(token_ids)))
+    assert list_valid_tokens(policy, "desk") == "c"
+
+
+@pytest.mark.parametrize(("own_tokens", "token_count"), [("ab", 2), ("abx", 2), ("abx", 3)])
+def test_lost_token_undoes_no_revocation_from_after_the_restore(own_tokens, token_count):
+    policy = create_policy(own_tokens, stolen=token_count)
     revoke_in_policy(policy, Revocations((), (("desk", "b"),), (), tuple("abc")))
     assert list_valid_tokens(policy, "stolen") == ""
 

@@ -39,23 +39,46 @@ def list_candidates(state: ControlState) -> dict[Role, list[str]]:
     if not reachabilities:
         return {}
     worker_counts = {name: len(item.workers) for name, item in reachabilities.items()}
-    connected_names = _select_connected(state, reachabilities, _select_half(worker_counts))
-    names = [name for name in _select_half(worker_counts) if name in connected_names]
+    member_counts = {
+        pipeline_id: {
+            name: len(item.workers & {*members.nodes}) for name, item in reachabilities.items()
+        }
+        for pipeline_id, members in state.layout.pipelines.items()
+    }
+    leader_names = _select_half(worker_counts)
+    # No gateway gains from a group whose only leader has lacked the workers that another reaches.
+    capable_names = [
+        name
+        for name in leader_names
+        if all(
+            _can_lead(reachabilities[name], key, counts[name], counts)
+            for key, counts in member_counts.items()
+        )
+    ]
+    connected_names = _select_connected(state, reachabilities, capable_names or leader_names)
+    names = [name for name in leader_names if name in connected_names]
     max_worker_count = max(worker_counts[name] for name in names)
     candidates: dict[Role, list[str]] = {
         "ledger": connected_names,
         # Any other would remove a worker from the layout that only it does not reach.
         "layout": [name for name in names if worker_counts[name] == max_worker_count],
     }
-    for pipeline_id, members in state.layout.pipelines.items():
-        counts = {name: len(reachabilities[name].workers & {*members.nodes}) for name in names}
+    for pipeline_id, all_counts in member_counts.items():
+        counts = {name: all_counts[name] for name in names}
         candidates[pipeline_id] = [
             name
             for name in _select_half(counts)
-            if counts[name] == max(counts.values())
-            or pipeline_id not in reachabilities[name].incomplete_pipeline_ids
+            if _can_lead(reachabilities[name], pipeline_id, counts[name], counts)
         ]
     return candidates
+
+
+def _can_lead(
+    reachability: Reachability, pipeline_id: int, member_count: int, member_counts: dict[str, int]
+) -> bool:
+    """Return False if the pipeline has lacked memory there, and another reaches more members."""
+    is_incomplete = pipeline_id in reachability.incomplete_pipeline_ids
+    return not is_incomplete or member_count == max(member_counts.values())
 
 
 def _select_half(worker_counts: dict[str, int]) -> list[str]:

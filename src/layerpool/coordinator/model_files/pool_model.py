@@ -48,9 +48,10 @@ def identify_model(model: Model) -> ModelIdentity:
 
 
 def find_pool_model(identity: ModelIdentity, source: str, data_directory: Path) -> ModelDirectory:
-    """Return the model directory `source`, or else the newest import, if it can serve `identity`.
+    """Return the model directory `source`, or else another one, if it can serve `identity`.
 
-    Import nothing. If none can, raise the `ModelError` of `source`.
+    The others are the last target of the link `source`, and the imports. Import nothing.
+    If none can, raise the `ModelError` of `source`.
     """
     imports = [
         path
@@ -58,12 +59,17 @@ def find_pool_model(identity: ModelIdentity, source: str, data_directory: Path) 
         for path in list_import_directories(directory)
         if os.path.exists(path / MANIFEST_FILE_NAME)
     ]
+    target_path = data_directory / f"model-{identity.digest[:16]}.v1.path"
     try:
         model = open_model(resolve_source(source))
         check_model_files(model, identity)
+        if model.path != Path(source):
+            with contextlib.suppress(OSError):  # a full disk must not stop a start
+                target_path.write_bytes(os.fsencode(model.path))
         return model
     except ModelError:
-        for path in sorted(imports, key=get_last_use_ns, reverse=True):
+        targets = [Path(os.fsdecode(target_path.read_bytes()))] if target_path.exists() else []
+        for path in *targets, *sorted(imports, key=get_last_use_ns, reverse=True):
             with contextlib.suppress(ModelError):
                 check_model_files(model := open_model(path), identity)
                 if model.has_weights:
