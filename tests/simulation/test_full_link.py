@@ -54,15 +54,10 @@ def measure_run(seed, has_slowdown=False, hardware=ONE_MACHINE):
 
 
 def test_the_pushes_to_standbys_do_not_stop_the_pipeline():
-    """One seed's count of layers moves by two or more with any change of the messages' timing."""
-    pauses_s, cached_layer_counts = zip(*map(measure_run, range(1, 4)), strict=True)
-    assert max(pauses_s) <= cases.MAX_RENDER_PAUSE_S
-    assert statistics.mean(cached_layer_counts) >= 12
-
-
-@pytest.mark.parametrize("seed", range(4, 9))
-def test_a_full_link_pauses_no_stream(seed):
-    assert measure_run(seed)[0] <= cases.MAX_RENDER_PAUSE_S
+    """One seed's count of layers is between 9 and 16, and any change of timing draws it anew."""
+    pauses_s, cached_layer_counts = zip(*map(measure_run, range(1, 9)), strict=True)
+    assert max(pauses_s) <= cases.MAX_RENDER_PAUSE_S, pauses_s
+    assert statistics.mean(cached_layer_counts) >= 12, cached_layer_counts
 
 
 @pytest.mark.parametrize("hardware", [ONE_MACHINE, LOSSLESS_HARDWARE], ids=["lossy", "lossless"])
