@@ -156,3 +156,23 @@ def test_revocations_outlast_the_store(tmp_path, procedure):
         assert pool.get_answer(kept_key["key"])[0] == 200
         assert list_states() == expected_states
         pool.check_service()
+
+
+async def test_connected_worker_advances_after_its_oldest_key_is_dropped(
+    store,  # noqa: F811
+    tmp_path,
+    monkeypatch,
+):
+    monkeypatch.setattr(revocations, "MAX_KEY_COUNT", 2)
+    guard, keys, generation = await restore_store(store, tmp_path), ApiKeys(store), None
+    for index in range(4):
+        key_id = get_key_id(await keys.create_key(str(index)))
+        await revocations.apply_revocations(
+            store, guard._policies, Revocations(key_ids=(key_id,)), Revocations()
+        )
+        guard._urgent_change_count = guard._change_count = guard._change_count + 1
+        await guard._synchronize_state()
+        signed_generation = guard.sign_successor(generation)
+        assert signed_generation is not None
+        generation = verify_generation(signed_generation, AUTHORITY.token_key)
+        assert generation.revocations.key_ids[-1] == key_id

@@ -346,7 +346,7 @@ class StoreGuard:
         """Apply those of `generations`, also to an outdated store, which an operator may keep."""
         known = history.revocations
         for generation in sorted(generations, reverse=True):
-            if not self._has_revocations(known, generation):
+            if not (history.has_issued(generation) or self._has_revocations(known, generation)):
                 await apply_revocations(self._store, self._policies, generation.revocations, known)
                 known = generation.revocations.merge_later(known)
                 known = known.merge_later(await read_revocations(self._store, self._policies))
@@ -360,10 +360,10 @@ class StoreGuard:
     def _is_verified(self, generation: Generation) -> bool:
         """Return whether the last read shows that the store has all that `generation` tells of."""
         history = self._history
-        return (
-            history is not None
-            and history.has_generation(generation)
-            and self._has_revocations(history.revocations, generation)
+        if history is None or not history.has_generation(generation):
+            return False
+        return history.has_issued(generation) or self._has_revocations(
+            history.revocations, generation
         )
 
     async def _check_confirmation(self, reporters: dict[str, bool], has_served: bool) -> bool:

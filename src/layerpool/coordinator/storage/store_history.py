@@ -75,6 +75,11 @@ class StoreHistory(Document):
             number, timeline_id = generation.last_change
         return number <= self.timelines.get(timeline_id, 0)
 
+    def has_issued(self, generation: Generation) -> bool:
+        """Return whether this store had `generation`, and so has all of its revocations."""
+        number = self.timelines.get(generation.timeline_id, 0)
+        return generation.era == self.era and 0 < generation.number <= number
+
     def raise_generation(self, timeline_id: str, has_changes: bool = True) -> StoreHistory:
         """Return this history with one more generation.
 
