@@ -216,6 +216,19 @@ async def test_newest_log_on_a_full_disk_is_recovered_by_the_others(cluster, tmp
     assert (await cluster.store.get("key")).value == b"value"
 
 
+async def test_downloaded_log_is_durable_before_a_member_joins(cluster, tmp_path):
+    """A joining member may delete its own data, because the executor has the newest log."""
+    await create_unequal_logs(cluster)
+    for index in (0, 2):
+        start_node_without_space(cluster, index, tmp_path / f"c{index}")
+    cluster.start_node(1)
+    await cluster.wait_for_output(0, "the learner exited")
+    cluster.kill_nodes(0, 1, 2)
+    cluster.replace_disk(2, "empty")
+    await cluster.start_voters(0, 1, 2)
+    assert await cluster.store.get("key") is not None
+
+
 async def create_unequal_logs(cluster):
     """Stop all nodes. Only the log of c2 has the entry of `key`."""
     await cluster.create_pool(3)

@@ -477,11 +477,10 @@ class EtcdMember:
             await self._starter.start_alone(history.cluster.cluster_token, is_recovery=True)
         self._history = history
         self._uncommitted_lost_ids = select_lost_ids(source, reports)
-        if own_copy is None:  # other members may give up their data for this copy
-            self._is_previous_log_contained = False
-            await self._commit_recovery()
-        else:
-            self._is_previous_log_contained = is_log_contained(self._name, own_copy, history)
+        self._is_previous_log_contained = own_copy is not None and is_log_contained(
+            self._name, own_copy, history
+        )
+        await self._commit_recovery()  # other members may delete their data for this copy
 
     async def _commit_recovery(self) -> None:
         """Call it before the recovered cluster acknowledges anything, or has a second member."""
