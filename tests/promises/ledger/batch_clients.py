@@ -202,12 +202,14 @@ async def follow_batch(load, key, batch_id, lines, replies):
     return batch
 
 
-async def run_batch(load, key, line_count, actions=("none", "delete_input", "cancel", "expire")):
+async def run_batch(
+    load, key, line_count, actions=("none", "delete_input", "cancel", "expire"), window="1h"
+):
     client, generator = load.client, load.generator
     lines, action = create_batch_lines(generator, line_count), generator.choice(actions)
     file_id = await upload_file(load, key, encode_lines(lines))
     batch_id, replies = (
-        await create_batch(load, key, file_id, "2s" if action == "expire" else "1h"),
+        await create_batch(load, key, file_id, "2s" if action == "expire" else window),
         [],
     )
 

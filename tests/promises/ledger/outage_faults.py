@@ -106,9 +106,6 @@ async def advance_days(pool, load):
     client = load.client
     key = await load.add_key("several days", max_tokens_per_day=DAILY_TOKEN_COUNT)
     load.faulty_urls.update(pool.urls)
-    load.start_clients(2, run_stream, key, 300)
-    load.start_clients(1, run_background_response, key, 300)
-    load.start_task(run_batch(load, key, 120, actions=["none"]))
 
     async def advance_clocks():
         for day_count in itertools.count(1):
@@ -117,6 +114,11 @@ async def advance_days(pool, load):
 
     clock_task = asyncio.create_task(advance_clocks())
     try:
+        # A jump shortens no window while a ledger runs. Between two ledgers, it counts as time.
+        await run_batch(load, key, 120, actions=["none"], window="1h")
+        load.start_clients(2, run_stream, key, 300)
+        load.start_clients(1, run_background_response, key, 300)
+        load.start_task(run_batch(load, key, 120, actions=["none"], window="365d"))
         for method in "freeze", "kill":
             await asyncio.sleep(3)
             host = await faults.stop_at_step(pool, load, "admission")
