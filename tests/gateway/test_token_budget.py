@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from layerpool.coordinator.leadership.peers import PeerLinks
-from layerpool.environment import get_time_s
+from layerpool.environment import get_boot_time_s, get_time_s
 from layerpool.errors import PoolOverloadedError
 from layerpool.ledger.layout import DAY_S
 from tests.gateway.events import join_text, read_events, read_json
@@ -111,8 +111,8 @@ def test_majority_of_coordinators_overrides_a_wrong_clock(monkeypatch, error_s):
     )
     peer = mock.Mock(report=mock.Mock(unix_time_s=now_s), reported_s=get_time_s())
     peers = PeerLinks.__new__(PeerLinks)
-    peers._clock_offset_s = now_s + error_s - get_time_s()
-    for peer_count in 2, 1:  # the second is a tie
+    peers._clock_offset_s = now_s + error_s - get_boot_time_s()
+    for peer_count in 2, 1, 0, 1:  # 1 is a tie, and 0 an outage of its link
         peers._get_live_peers = lambda count=peer_count: [("c1", peer)] * count
         assert peers.get_median_unix_time_s() == pytest.approx(now_s, abs=60)
 

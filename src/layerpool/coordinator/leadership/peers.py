@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from layerpool.coordinator.storage.lease import Lease
-from layerpool.environment import get_time_s, get_unix_time_s
+from layerpool.environment import get_boot_time_s, get_time_s, get_unix_time_s
 from layerpool.gateway.router import Router
 from layerpool.protocol.messages import (
     CoordinatorReport,
@@ -62,7 +62,8 @@ class PeerLinks:
         self._router = router
         self._tasks = tasks
         self._peers: dict[str, Peer] = {}
-        self._clock_offset_s = get_unix_time_s() - get_time_s()  # of the last median
+        self._clock_offset_s = get_unix_time_s() - get_boot_time_s()  # of the last median
+        self._has_peer_clock = False  # a median has included another coordinator
         self._peer_tasks: dict[str, asyncio.Task[None]] = {}
 
     def update_peers(self, addresses: dict[str, Address], revisions: dict[str, int]) -> None:
@@ -104,18 +105,22 @@ class PeerLinks:
     def get_median_unix_time_s(self) -> float:
         """Return the time of the coordinators' majority, so that one wrong clock has no effect.
 
-        In a tie, the clock that is closer to the previous result wins.
+        In a tie, the clock that is closer to the previous result wins. Once a peer has reported,
+        the local clock alone changes nothing: the ledger would keep a day that it began in error.
         """
-        now_s = get_time_s()
+        now_s, previous_s = get_time_s(), get_boot_time_s() + self._clock_offset_s
         times_s = [
             peer.report.unix_time_s + now_s - peer.reported_s
             for _, peer in self._get_live_peers()
             if peer.report
         ]
+        if not times_s and self._has_peer_clock:
+            return previous_s
+        self._has_peer_clock = bool(times_s)
         times_s.append(get_unix_time_s())
         medians_s = statistics.median_low(times_s), statistics.median_high(times_s)
-        median_s = min(medians_s, key=lambda time_s: abs(time_s - now_s - self._clock_offset_s))
-        self._clock_offset_s = median_s - now_s
+        median_s = min(medians_s, key=lambda time_s: abs(time_s - previous_s))
+        self._clock_offset_s += median_s - previous_s
         return median_s
 
     async def collect_statuses(self) -> list[StatusReply]:
