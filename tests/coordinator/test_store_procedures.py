@@ -43,6 +43,7 @@ from layerpool.store.validation import get_prefix_end
 from layerpool.transport.tasks import run_in_background
 from tests.coordinator.cluster import wait_until
 from tests.coordinator.local_node import PROMPT, LocalNode, list_files_containing
+from tests.store.damage import damage_value
 
 PAGE_BYTES = 4096
 
@@ -268,13 +269,28 @@ async def test_damaged_wal_loses_no_write_silently(local, tmp_path):
         assert entry is not None
 
 
-async def test_backup_detects_damage_since_the_start(local, tmp_path):
+async def test_backup_detects_damage_since_the_start(local, tmp_path, caplog):
     async with local.open_node() as node:
         await node.store.commit({"evicts the page cache": bytes(6_000_000)})
         damage_store(local.directory / "store.sqlite", "page")
         with pytest.raises(LayerpoolError, match="cannot back up"):
             await write_backup(local.directory, tmp_path / "pool.backup")
     assert list_files_containing(tmp_path, PROMPT) == ["store.sqlite"]
+    assert "RuntimeError" not in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a backup cannot mark a damaged value"
+)
+async def test_pool_that_tolerates_a_damaged_value_has_a_backup(local, tmp_path):
+    async with local.open_node() as node:
+        await node.store.commit({"usage/key-idle": b"{}"})
+        await damage_value(node.store, "usage/key-idle")
+        with contextlib.suppress(LayerpoolError):
+            await write_backup(local.directory, tmp_path / "pool.backup")
+    assert (tmp_path / "pool.backup").exists()
+    await replace_with_backup(local, tmp_path / "pool.backup")
+    await local.check_entries()
 
 
 @pytest.mark.multiprocess

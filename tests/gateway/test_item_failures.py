@@ -68,6 +68,16 @@ async def test_resume_of_a_damaged_stream_names_the_damage(start_gateway, store,
     assert event["error"]["code"] == "request_damaged"
 
 
+async def test_release_of_a_damaged_stream_ends_all_reservations(start_gateway, store, client):
+    gateway = await start_gateway()
+    stream = await client.open_stream(gateway, n=2)
+    await gateway.stop()
+    assert len(await store.list_revisions(layout.ACTIVE_PREFIX)) == 2
+    await damage_value(store, layout.get_record_key(get_request_id(stream), 0))
+    await client.release_stream(await start_gateway(), stream)
+    assert not await store.list_revisions(layout.ACTIVE_PREFIX)
+
+
 @pytest.mark.parametrize("prefix", ["ledger/head", "usage/", "daily-usage/"])
 async def test_damaged_shared_value_stops_no_request(start_gateway, store, client, prefix):
     response_id = await stop_with_unfinished_response(start_gateway, client)

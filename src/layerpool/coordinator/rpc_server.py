@@ -46,12 +46,14 @@ async def _run_until_disconnection(call: Awaitable[object], reader: asyncio.Stre
     async def wait_for_disconnection() -> None:
         await reader.read(1)
 
-    await run_concurrently(
-        run_call(), wait_for_disconnection(), return_when=asyncio.FIRST_COMPLETED
-    )
+    try:
+        await run_concurrently(
+            run_call(), wait_for_disconnection(), return_when=asyncio.FIRST_COMPLETED
+        )
+    finally:
+        await asyncio.sleep(0)  # ends the cancelled read, since a stream allows only one at a time
     if not results:
         raise EOFError("the client has disconnected")
-    await asyncio.sleep(0)  # ends the cancelled read, since a stream allows only one at a time
     return results[0]
 
 

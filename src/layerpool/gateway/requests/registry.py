@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 import math
 import re
 from collections import defaultdict
@@ -166,14 +167,11 @@ class GenerationRegistry:
                     await asyncio.wait_for(generation.wait_for_change(), SUPERVISION_INTERVAL_S)
 
     async def release_stream(self, request_id: str, key: ApiKey) -> None:
-        """End the reservations of a stream's choices."""
-        state = await self.change_request("release", request_id, key, tuple(ID_PREFIXES))
-        assert state is not None
-        record = await self.read_record(request_id, state)
-        choice_ids = [get_choice_id(request_id, index) for index in range(1, record.choice_count)]
-        await asyncio.gather(
-            *(self._call_ledger(Access("release", choice_id, key.id)) for choice_id in choice_ids)
-        )
+        """End the reservations of a stream's choices, without its record, which may be damaged."""
+        await self.change_request("release", request_id, key, tuple(ID_PREFIXES))
+        with contextlib.suppress(RequestNotFoundError):
+            for index in itertools.count(1):
+                await self._call_ledger(Access("release", get_choice_id(request_id, index), key.id))
 
     def check_resume(self, choices: list[Generation], cursors: list[int]) -> None:
         """Raise a 503 instead of a silent stream, so that a proxy tries another gateway."""
