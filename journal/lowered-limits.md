@@ -37,7 +37,7 @@ So the charge alone did not show the bug. It needs standbys that must first read
 | --- | --- |
 | `test_drain_ends_although_the_owner_cannot_reach_the_only_spare` | A real outage, now fixed (bugs/exchange-restarts-its-search.md). |
 | Three full nodes after a slowdown | Another of the three seeds misses (bugs/tight-pools-stay-slow.md). |
-| Two tests of link estimates | They keep a free search, and so their earlier timing. In one, the later first plan met estimates that the unlimited links of the warm-up had lowered, and gave layers to desktops that the test needs idle. In the other, one port's estimate was 69% of its rate, against a bound of 75%. That bound is not reliable: seed 2 has 61% with a free search. |
+| Two tests of link estimates | They keep a free search, and so their earlier timing. In one, the later first plan met estimates that the unlimited links of the warm-up had lowered, and gave layers to desktops that the test needs idle. In the other, one port's estimate was 69% of its rate, against a bound of 75%. That bound is not reliable: seed 2 has 61% with a free search. The case with the charge is an expected failure. |
 | A link that slows down, seed 14, in an earlier build | The cache was full, and one stream outgrew its predicted peak and was preempted. While requests wait, no layer moves for further growth. That rule was not changed. |
 
 ## Design

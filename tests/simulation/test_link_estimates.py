@@ -17,6 +17,7 @@ from layerpool.testbed.hosts.spec import ORIGIN, create_pool_spec
 from layerpool.testbed.load.warm_up import RunOptions
 from layerpool.testbed.options import PoolOptions
 from layerpool.testbed.scenario import LengthDistribution, NetworkTable, Node, Switch
+from tests.known_issues import parametrize_trigger
 from tests.simulation.test_slowdown_limits import LOAD, MODEL, create_scenario
 
 NODES = tuple(Node(name, 4, 0.9) for name in "abcd")
@@ -80,9 +81,10 @@ def test_a_cpu_quota_lowers_no_estimate(run, quota_s):
         assert min(get_estimate_ratios(run).values()) > 0.5
 
 
-def test_estimates_are_near_the_rate_of_a_port_that_one_burst_cannot_fill():
+@parametrize_trigger("has_search_cost", False, True, "journal/lowered-limits.md")
+def test_estimates_are_near_the_rate_of_a_port_that_one_burst_cannot_fill(has_search_cost):
     scenario = create_scenario(NODES, SMALL_MODEL, SHORT_LOAD)
-    hardware = omit_search_cost(SEPARATE_MACHINES)
+    hardware = SEPARATE_MACHINES if has_search_cost else omit_search_cost(SEPARATE_MACHINES)
     with start_run(scenario, hardware, PoolOptions(), RunOptions(False, 2, 2)) as run:
         run.advance_to(40)
         ratios = get_estimate_ratios(run, 125e6).values()

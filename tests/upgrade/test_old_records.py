@@ -107,16 +107,16 @@ async def test_cancellation_stops_a_response_from_before_an_upgrade(upgrade_gate
     assert body["output"][0]["content"][0]["text"] == get_expected_text(SEED, 9)
 
 
-@pytest.mark.parametrize("is_stalled", [False, True])
+@pytest.mark.parametrize(("version", "is_stalled"), [(1, True), (3, True), (3, False)])
 async def test_cancellation_without_workers_returns_and_loses_no_sent_token(
-    upgrade_gateway, start_gateway, session, monkeypatch, is_stalled
+    upgrade_gateway, start_gateway, session, monkeypatch, version, is_stalled
 ):
     async def read_result():
         body = await read_json(session.get(f"{gateway.url}/v1/responses/{RESPONSE_ID}"))
         return body["status"], body["output"][0]["content"][0]["text"]
 
     monkeypatch.setattr("layerpool.gateway.requests.registry.RESTORE_TIMEOUT_S", 0.1)
-    fields = {"format_version": 3, "api": "response", "values": create_checkpoint(9)}
+    fields = {"format_version": version, "api": "response", "values": create_checkpoint(9)}
     stall_timeout_s = 1 if is_stalled else 3600
     gateway = await upgrade_gateway(
         RESPONSE_ID, {"max_tokens": 900}, None, stall_timeout_s, **fields
