@@ -19,8 +19,10 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [What the planner still loses on random days](full-pools-and-joiners.md)
 - [One delay cost for both routes, and a lane for short prompts](route-division.md)
 - [When a pool adds a pipeline](pool-division.md)
+- [A division that converges by construction](division-convergence.md)
 - [One owner of holdings, and one boundary of the scheduler](reconciler.md)
 - [How layers change owner](cutover.md)
+- [A lowered memory limit, and the time of the planner's search](lowered-limits.md)
 
 ## Standbys and recovery
 
@@ -35,6 +37,7 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [Which node a failure is blamed on](failure-detection.md)
 - [Slow is not dead](silent-workers.md)
 - [Faulty memory](faulty-memory.md)
+- [Checksums of the cache](cache-checksums.md)
 
 ## Scheduling
 
@@ -44,6 +47,7 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [Preempting a prompt chunk inside a layer](preemption.md)
 - [Prefix reuse](prefix-reuse.md)
 - [Prompts that exceed the pool's memory](context-limit.md)
+- [Who decides that a request can never fit](memory-shortages.md)
 - [Exact speculative decoding](speculation.md)
 
 ## Network and data path
@@ -65,7 +69,10 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [A request starts only once its id has left the gateway](pending-ids.md)
 - [What a resume knows of its client's tokens](resume-progress.md)
 - [Limits of API keys](api-keys.md)
+- [Limits that change, at a cost that follows the changes](ledger-limits.md)
+- [What the ledger cannot make exact](ledger-open-bugs.md)
 - [Batches](batches.md)
+- [One call creates one file or batch](repeated-creations.md)
 - [Bounded request bodies](request-bodies.md)
 - [Text in and out: exact decoding, literal messages, end tokens](literal-text.md)
 - [Schemas, tool calls and penalties without replicated state](constrained-sampling.md)
@@ -77,8 +84,10 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 ## Coordinators and stored data
 
 - [etcd membership and failover](etcd-membership.md)
+- [A role belongs to a coordinator that can perform it](coordinator-roles.md)
 - [A store is used only while it is known to be current](store-generation.md)
 - [A watch that only invalidates](store-watch.md)
+- [Space in the store](store-space.md)
 - [Stored data is converted once](migrations.md)
 - [Which model a pool serves](model-identity.md)
 - [Changing the model](model-change.md)
@@ -89,6 +98,8 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [HTTPS by default](https.md)
 - [The enrollment protocol](enrollment-protocol.md)
 - [Join tokens that expire](join-token-expiry.md)
+- [Authority expires](authority-audit.md)
+- [Workers carry the revocations across a restore](witnessed-revocations.md)
 
 ## Models and kernels
 
@@ -127,6 +138,11 @@ paths and figures can be outdated; [docs/](../docs) describes the current produc
 - [Checking the request ledger](ledger-checks.md)
 - [The final check of the ledger, batches and store generations](final-check-ledger.md)
 - [The final check of moves, links, checksums and speculation](final-check-moves.md)
+- [A result names its job: the leader, the samplers and the router](results-audit.md)
+- [Audit: how a worker matches results to their jobs](worker-results-audit.md)
+- [Does each of the ledger's results name its job?](ledger-results-audit.md)
+- [Testers' leads about batches in 0.5.0](batch-leads.md)
+- [Leads that nobody has run](open-leads.md)
 - [Upgrades from 0.1.0 and 0.2.0](upgrade-check.md)
 - [Resources in a soak](soak.md)
 - [A new user's trial](new-user-trial.md)
