@@ -61,3 +61,9 @@ So the charge alone did not show the bug. It needs standbys that must first read
 - A worker whose only copies alone exceed its new limit must drop cache within 10 s. A port of 1 Gb/s carries 1 GB in that time, and one layer's cache is 1.7 GB at real size. The leader then preempts the excess after 6 s, since the loss of a layer would replay all streams.
 - A warm standby without memory for the weights cannot take over. In 40 random pools of the planner's model, 63 halvings had warm standbys and room; 61 were repaired within 8 s. The other two had 1.6 copies of memory, and needed a copy to a third node, of 25 and 28 s.
   All streams pause from the worker's eviction until then, and none is preempted.
+
+## Open: a pause of about 4 s
+
+In `test_halved_memory_limit_pauses_no_stream`, the layer moves after 0.1 s, but the old owner keeps it until the cutover has settled. That waits for every earlier microbatch, and 11 were still in flight after 8 s, with the later
+nodes fully busy. The worker then evicts weights before any cache, including those of a layer that stays, and all streams pause for 4.5 s. None is preempted. Evicting the moved layer's cache first would avoid that, but could lose entries that the
+new owner has not fetched. A settlement for each layer, which ends when the earlier microbatches have passed that layer, was not built.
