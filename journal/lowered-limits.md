@@ -31,6 +31,9 @@ real-size.toml with 26.8 GB a desktop, on the hardware of separate machines. Eac
 
 So the charge alone did not show the bug. It needs standbys that must first read their weights, since the search for a step uses those that need no transfer.
 
+On real processes, four workers served 12 layers of 20 MB to 12 streams, and the largest owner's memory was halved. With 170 MB each, its layers moved within a second, no stream was preempted, and the longest gap was 0.2 s (one run).
+With 130 MB each, one stream was preempted in each of two runs, and paused for 8 s. In the traced one, that came 9 s after the limit, when the streams had outgrown the 12,207 entries that the best plan holds. All tokens were exact. The real size was not run again.
+
 ## Existing tests with the charge
 
 | Test | Result |
