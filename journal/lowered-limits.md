@@ -51,12 +51,13 @@ With 130 MB each, one stream was preempted in each of two runs, and paused for 8
 - **Delay costs as much as in a failover**, since all streams stop after 8 s.
 - **The protected count falls only after a search on the present facts has ended** (`CacheProtection`), also in a recovery and for a new leader. It cannot rise meanwhile, so a slow search lets no cache outgrow its memory.
   The 6 s remain, but no longer race the search.
-- **If the target has room, no stream is preempted**, however long its copies take. If each node has kept 90% of its memory, the earlier comparison still applies: it preempts a few streams where the copies would pause all for longer.
+- **If the target has room, no stream is preempted** while its copies are faster than a replay of the excess. After a node has lost over 10% of its memory, they may also take up to 20 s, or the replay of the whole cache if that is shorter.
 
 ## Failed attempts and wrong guesses
 
 - The first version had only the target without a search, and the protection. In the second row it paused all streams for 6.8 s: that target lost to the running plan, and the search then selected a plan for 384,000 of 430,000 entries.
   Neither was a violation, because requests were waiting.
+- The first version on main waited for copies of any length after such a loss. All streams then stopped for a copy that the recovery abandoned (bugs/lowered-limit-waits-for-slow-copy.md).
 - A longer delay was not tried. The worker must be below its limit after 10 s, and no delay exceeds every search.
 
 ## What the hardware rules out

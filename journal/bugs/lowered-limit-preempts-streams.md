@@ -9,6 +9,6 @@ While requests waited for memory, the search did not even require room for the c
 
 **Fix.** The layers move to their standbys without a search, and the protection ends only after a search on the present facts has failed ([lowered-limits.md](../lowered-limits.md)).
 
-**Cost.** Without a warm standby, all streams pause for the copies, where a few were sometimes preempted instead.
+**Cost.** Without a warm standby, all streams can pause for copies of up to 20 s, where a few were sometimes preempted instead.
 
 **Tests.** tests/planner/test_lowered_limits.py.

@@ -1,6 +1,7 @@
 """An owner's memory limit is halved, while the planner's search has little or no CPU time."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 
@@ -15,10 +16,10 @@ LAYER_COUNT, STREAM_COUNT = 30, 380
 class QueuedPool(Pool):
     """Requests wait for memory, as they do once a limit has fallen."""
 
-    max_waiting_token_count = 0
+    max_waiting_token_count = capacity_tokens_per_s = 0
 
     def _create_view(self):
-        view = super()._create_view()
+        view = replace(super()._create_view(), capacity_tokens_per_s=self.capacity_tokens_per_s)
         return replace_demand(view, max_waiting_token_count=self.max_waiting_token_count)
 
     def halve_memory(self, rank, step_interval):
@@ -73,3 +74,15 @@ def test_protection_ends_once_a_search_has_found_no_plan_for_the_cache():
     assert pool.run(30).decision.protected_token_count >= pool.token_count
     pool.planner.try_run_step = run_step_without_limit
     assert 0 < pool.run(1).decision.protected_token_count < pool.token_count
+
+
+@pytest.mark.parametrize(("link_bytes_per_s", "is_protected"), [(117e6, True), (2.5e6, False)])
+def test_streams_wait_only_for_a_copy_that_a_recovery_would_await(link_bytes_per_s, is_protected):
+    """A replay takes 22 s for the whole cache, and 2 s for the excess."""
+    pool = QueuedPool([(1.0, 12)], 4, 0, "off").run(5)
+    pool.stream_count, pool.capacity_tokens_per_s = 70, 7000
+    pool.add_node("spare", 0.01, 8)
+    pool.nodes["spare"].disk, pool.nodes["spare"].link_bytes_per_s = set(range(4)), link_bytes_per_s
+    pool.run(1).nodes["node-00"].memory_bytes = int(8.16e9)
+    assert (pool.run(1).decision.protected_token_count >= pool.token_count) == is_protected
+    assert "spare" in pool.decision.target.get_layers()

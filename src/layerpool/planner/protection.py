@@ -8,6 +8,8 @@ from layerpool.planner.waits import predict_replay_s, predict_transfer_s
 
 MIN_MEMORY_RATIO = 0.9
 """While each node keeps this share of its memory, a few preemptions may replace a longer pause."""
+MAX_WAIT_S = 20.0
+"""For a small excess. The recovery that follows the eviction would abandon longer transfers."""
 
 
 class CacheProtection:
@@ -45,15 +47,17 @@ class CacheProtection:
         if (plan < 0).any():
             return 0
         capacity = snapshot.count_capacity(plan)
-        excess_count = snapshot.view.demand.used_token_count - max(snapshot.running_capacity, 0)
-        replay_s = predict_replay_s(snapshot, excess_count, plan.shape[1])
-        if predict_transfer_s(snapshot, plan) < replay_s:
+        used_count, layer_count = snapshot.view.demand.used_token_count, plan.shape[1]
+        excess_count = used_count - max(snapshot.running_capacity, 0)
+        transfer_s = predict_transfer_s(snapshot, plan)
+        if transfer_s < predict_replay_s(snapshot, excess_count, layer_count):
             return capacity
         has_lost_memory = any(
             node.memory_bytes < MIN_MEMORY_RATIO * self._memory_bytes.get(node.name, 0)
             for node in snapshot.nodes
         )
-        return min(previous_count, capacity) if has_lost_memory else 0
+        max_wait_s = min(predict_replay_s(snapshot, used_count, layer_count), MAX_WAIT_S)
+        return min(previous_count, capacity) if has_lost_memory and transfer_s < max_wait_s else 0
 
 
 def _limit_to_only_copies(snapshot: Snapshot, token_count: int) -> int:
