@@ -20,6 +20,10 @@ Moving the used blocks together would need no split, but it copies them, and mus
 **Cost.** A trim is up to 18 times as slow, so its step on the event loop is 32 MiB instead of 64. A slower trim must not cause evictions, so
 the blocks that await it now count as free when the worker decides on one.
 
+**A regression of that step.** A tester (a model) lowered the limit of a worker with 30 GB to 4 GB, which then took 11.5 s instead of the promised 10. The pause of 5 ms after each step
+held the trim to 5.5 GB/s. Above its limit, a worker now trims for 30 ms at a time, and the same run took 7.0 s (`test_trim_takes_several_steps_at_once_above_the_limit`). Scattered blocks still return at only
+1 to 3 GB/s, by the table, so an excess of many gigabytes in those can be late; evicting the cache instead would cost a replay.
+
 **The last huge page (ME2).** Each layer's last huge page is resident in full, but only its used blocks were counted: 80 layers peaked at 1,111 MB
 under a limit of 1,060. Counting it would evict layers that the planner expects to fit. Instead a worker uses huge pages only while it has two of
 them free for each layer. Whenever it turns them off, it releases the rest of the last one.

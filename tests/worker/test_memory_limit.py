@@ -164,6 +164,20 @@ async def test_blocks_that_await_their_trim_cause_no_eviction(worker):
     assert len(worker.node.cache.layers) == LAYER_COUNT
 
 
+@pytest.mark.parametrize("is_above_limit", [False, True])
+async def test_trim_takes_several_steps_at_once_above_the_limit(
+    worker, monkeypatch, is_above_limit
+):
+    monkeypatch.setattr("layerpool.worker.memory.get_time_s", lambda: 0.0)
+    cache = worker.node.cache
+    worker.assign_caches(LAYER_COUNT)
+    worker.allocate_blocks(0, 2048)
+    cache.release_sequences([0])
+    worker.runtime.set_limits(WorkerLimits(LIMIT_BYTES - 190_000_000 * is_above_limit, 0))
+    worker.runtime._memory.continue_trim(cache)
+    assert cache.trim_count == (4 if is_above_limit else 1)
+
+
 async def test_queued_activations_displace_a_standby(worker):
     worker.assign_caches(LAYER_COUNT)
     worker.allocate_blocks(0, 2816)

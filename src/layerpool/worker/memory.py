@@ -5,10 +5,12 @@ from __future__ import annotations
 import gc
 import logging
 
+from layerpool.environment import get_time_s
 from layerpool.models.checksums import ROW_CHECKSUM_BYTES
 from layerpool.protocol.epochs import get_owned_layers
 from layerpool.settings import QUEUED_ACTIVATION_BYTES, RUNTIME_ALLOWANCE_BYTES
 from layerpool.transport.heap import HEAP_TRIM_INTERVAL_S, trim_heap
+from layerpool.worker.cache.paged import PagedCache
 from layerpool.worker.host import Host
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.pages import HUGE_PAGE_BYTES
@@ -20,6 +22,7 @@ LOW_MEMORY_RATIO = 0.02  # of the limit; with less free, no free block stays res
 MIN_TRIMMED_BLOCK_COUNT = 64
 MAX_PREPARED_BLOCK_COUNT = 128
 TRIM_STEP_BYTES = 32 * 2**20  # splitting their huge pages blocks the event loop for up to 28 ms
+MAX_TRIM_DURATION_S = 0.03  # of one turn of the event loop; whole huge pages take 1 ms a step
 MAX_RUNTIME_BYTES = 0.7 * RUNTIME_ALLOWANCE_BYTES  # resident besides weights and cache
 MAX_EXCESS_BYTES = 0.1 * RUNTIME_ALLOWANCE_BYTES  # that the cache may take of the allowance
 MAX_CHECKSUM_BYTES = RUNTIME_ALLOWANCE_BYTES // 10  # that the cache's checksums may take of it
@@ -139,6 +142,13 @@ class MemoryGuard:
         max_count = max(cache.used_block_count // 4, MIN_TRIMMED_BLOCK_COUNT) // 2
         spare_count = int(LOW_MEMORY_RATIO * self.limit_bytes) // max(cache.total_block_bytes, 1)
         return cache.prepare_free_blocks(min(max_count, spare_count, MAX_PREPARED_BLOCK_COUNT))
+
+    def continue_trim(self, cache: PagedCache) -> None:
+        """Trim one step, or for `MAX_TRIM_DURATION_S` while the worker is above its limit."""
+        deadline_s = get_time_s() + MAX_TRIM_DURATION_S
+        cache.trim_memory(0, TRIM_STEP_BYTES)
+        while cache.is_trimming and self._get_free_bytes() < 0 and get_time_s() < deadline_s:
+            cache.trim_memory(0, TRIM_STEP_BYTES)
 
     def enforce_limit(self, now_s: float) -> bool:
         """Evict standbys, and later owned layers, while over the limit. Returns whether it did.

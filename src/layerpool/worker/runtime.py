@@ -33,7 +33,7 @@ from layerpool.worker.faults import FaultRecord
 from layerpool.worker.host import Host
 from layerpool.worker.jobs import Fault, Job
 from layerpool.worker.links import ActivationLink, ActivationReceiver
-from layerpool.worker.memory import TRIM_STEP_BYTES, MemoryGuard
+from layerpool.worker.memory import MemoryGuard
 from layerpool.worker.node import WorkerNode
 from layerpool.worker.probes.link_monitor import LinkMonitor
 from layerpool.worker.probes.model import run_model_probe
@@ -464,6 +464,6 @@ class WorkerRuntime:
         await asyncio.sleep(TRIM_INTERVAL_S)
         for cache in self.node.caches:
             while cache.is_trimming and get_time_s() < deadline_s:
-                cache.trim_memory(0, TRIM_STEP_BYTES)
+                self._memory.continue_trim(cache)
                 await asyncio.sleep(TRIM_INTERVAL_S)
         self.loader.update_layers()  # a layer may fit now
