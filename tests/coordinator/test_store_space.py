@@ -145,6 +145,26 @@ async def test_etcd_that_has_filled_all_disks_restarts_with_all_writes(pool, mou
         await cluster.close()
 
 
+async def test_member_without_space_for_the_database_starts_no_learner(pool, mount_disk):  # noqa: F811
+    """During a join, a member reports no copy, and keeps the others from joining."""
+    cluster, value = Cluster(pool.directory), random.Random(1).randbytes(500_000)
+    directory = mount_disk("c1", 300)
+    filler_path = directory / "filler"
+    filler_path.write_bytes(bytes(shutil.disk_usage(directory).free - 160 * 10**6))
+    try:
+        await cluster.create_pool(1)
+        for index in range(100):
+            await cluster.store.commit({f"large/{index}": value})
+        cluster.start_node(1)
+        await cluster.wait_for_output(1, "the etcd member cannot start")
+        assert "less than the required" in cluster.read_log(1)
+        assert not list(directory.glob("etcd*/member"))
+        filler_path.unlink()
+        await cluster.wait_for_output(1, "voting\n")
+    finally:
+        await cluster.close()
+
+
 @expect_failure("a recovery of etcd copies its data directory, and no majority has another")
 def test_lone_etcd_member_restarts_on_a_full_disk(pool, mount_disk, tiny_model_path):  # noqa: F811
     directory = mount_disk("c0", 300)

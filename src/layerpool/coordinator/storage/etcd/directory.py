@@ -92,10 +92,10 @@ class EtcdDirectory:
             return Inspection(copy, None, str(error))
         return Inspection(LogCopy(history, position), database)
 
-    def check_free_space(self) -> None:
-        """Raise `DiskError` unless a replacement has space for its log. etcd must be stopped."""
+    def check_free_space(self, required_bytes: int = REQUIRED_FREE_BYTES) -> None:
+        """Raise `DiskError` unless a replacement has `required_bytes`. etcd must be stopped."""
         self._delete_preallocated_files()
-        check_directory(self._path.parent, REQUIRED_FREE_BYTES)
+        check_directory(self._path.parent, required_bytes)
 
     def has_space_for_copy(self) -> bool:
         copy_bytes = sum(list_files(self._path).values())

@@ -537,7 +537,11 @@ class EtcdMember:
             return False
         required_bytes = REQUIRED_FREE_BYTES + int((await self._admin.get_status(url))["dbSize"])
         await self._free_space(required_bytes, reports | {self._name: own_report})
-        self._directory.check_free_space()
+        try:
+            self._directory.check_free_space(required_bytes)
+        except DiskError as error:  # keep reporting the copy, so that another can be deleted
+            self._log_warning(f"the etcd member cannot start, and retries: {error}")
+            return False
         self._stop_id = None
         await asyncio.to_thread(self._directory.begin_replacement)
         try:
