@@ -99,3 +99,5 @@ a cutover gives a layer to a node whose copy is not nearly complete. The 3,000 s
 - **800485 and 802447** take another course since bugs/batch-stalls-copies-and-drains.md, and pass. Their cause is open, and `test_cutover_has_a_complete_copy` shows it directly. A copy is warm if it lacks at most four entries for each running stream, since so many can be in transit. The test's pool preempts 97% of the cache there, but still reports 300 running streams,
   of 30 entries each. The copies lacked 1,110 of 9,680 and 435 of 9,005 entries, while the test allows 3%. The larger remainder is 4.5 MB, or 40 ms of a port, and the new owner pulls it before it computes. A limit of 3% would leave every standby
   cold while contexts are shorter than about 130 tokens. A fix needs the workers to report whether a backlog is of the first copy or in transit; that was not built.
+
+With these changes, 1,173 further seeds between 900000 and 903000 passed, and none failed; the run was stopped for lack of time.
