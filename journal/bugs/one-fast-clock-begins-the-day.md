@@ -11,6 +11,6 @@ its 200 daily tokens got 200 more that evening, and none on the next day.
 
 **Cost.** The last coordinator of a pool that had several ignores a correction of its clock until it restarts.
 
-**Open.** By the code, a coordinator that opens the ledger before two peers have reported to it still uses its own clock.
+**Open.** By the code, a coordinator that opens the ledger before two peers have reported to it still uses its own clock. Five runs that restarted all three coordinators, with the fast one then running the ledger, did not show that.
 
 **Test.** `test_majority_of_coordinators_overrides_a_wrong_clock`.
