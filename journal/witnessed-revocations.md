@@ -25,7 +25,7 @@ A revoked name is valid again with a later token, and a backup lacks later token
 | Revoke the name for all of the backup's tokens | A desktop was revoked, reinstalled and enrolled after the backup. It stayed in 0.5.0, and would now be refused. |
 | Also append the lost tokens | The operator has revoked another node since the restore. Its lost token is now a later one, so it is valid again. |
 | Insert the lost tokens in order of time | Peers compare token lists by prefix. |
-| **Append them if the store's list is a prefix, and extend its own last revocations over them** | Chosen. If the lists have diverged, they are appended unless a revocation follows a lost token. An error refuses a node and never admits one. |
+| **Append them if the store's list is a prefix, and extend its own last revocations over them** | Chosen. If the lists have diverged, only the store's newer tokens validate the name. Two cases stay wrong ([one](bugs/restore-refuses-worker-that-enrolled-again.md), [the other](bugs/second-restore-admits-revoked-worker.md)). |
 
 Lost tokens are appended as revoked, since their roles and expiry times are unknown. The store's own coordinators are exempt: a restored one often has the name of
 the lost one, which the operator has revoked, and would exit at the first worker's report.

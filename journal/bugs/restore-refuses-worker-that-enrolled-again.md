@@ -1,12 +1,14 @@
-# A restore refused a desktop that was revoked and enrolled again after the backup
+# A restore refuses a desktop that was revoked and enrolled again after the backup (open)
 
-**Found by.** A new tester (a model) of [the witnessed revocations](../witnessed-revocations.md). 0.5.0 kept that desktop, because it forgot the revocation.
+**Found by.** A new tester (a model) of [the witnessed revocations](../witnessed-revocations.md). 0.5.0 kept that desktop, because it forgot the revocation, which is worse.
 
-**Cause.** The restored store took over the revocation, but not the later token that ends it, in two cases.
+**Cause.** The restored store takes over the revocation, but not the later token that ends it. That happens if the operator creates a token before the first worker
+connects, as the procedure can ask, or if that worker was switched off between the revocation and the new token. The desktop must enroll once more.
 
-**Fixed.** The operator creates a token before the first worker connects, as the procedure asks. The lost tokens are now appended after it.
-Test: `test_only_a_later_token_validates_a_revoked_name`.
+**Failed attempt** (7d696ead). The lost tokens were appended after the store's own, and each revocation that could have followed them was extended over them.
+Another tester showed that this also extends the backup's revocations over the restored coordinator's own token. A coordinator with a once revoked name then revoked
+itself, and the pool stopped. That is worse than the bug, so the change is undone, and `test_token_of_the_restored_store_stays_valid_for_a_name_that_the_backup_has_revoked` guards it.
 
-**Open.** The first worker to connect was switched off between the revocation and the new token. Its revocation is then stored like one that the operator has made since the
-restore, which a lost token must not end. A fix needs a stored mark for that difference. The desktop must enroll once more. The old bug, a revoked desktop that returns, is worse.
-Expected failure: `test_worker_that_enrolled_again_stays_if_an_outdated_one_connects_first`.
+**What a fix needs.** A position in one list of tokens cannot describe two histories. A revocation should name the tokens that it covers, or its era.
+
+**Expected failures.** `test_worker_that_enrolled_again_stays_if_a_token_is_created_first` and `test_worker_that_enrolled_again_stays_if_an_outdated_one_connects_first`.

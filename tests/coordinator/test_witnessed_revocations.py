@@ -42,7 +42,7 @@ def list_valid_tokens(policy, name):
 
 @pytest.mark.parametrize(
     ("own_tokens", "last_token", "expected"),
-    [("ab", "b", "cd"), ("ab", "c", "d"), ("ab", "d", ""), ("abx", "b", "cdx"), ("abx", "c", "x")],
+    [("ab", "b", "cd"), ("ab", "c", "d"), ("ab", "d", ""), ("abx", "b", "x"), ("abx", "c", "x")],
 )
 def test_only_a_later_token_validates_a_revoked_name(own_tokens, last_token, expected):
     """The lost store had the tokens c and d. The restored one has created x since."""
@@ -63,7 +63,28 @@ def test_worker_that_enrolled_again_stays_if_an_outdated_one_connects_first(firs
     assert list_valid_tokens(policy, "desk") == "c"
 
 
-@pytest.mark.parametrize(("own_tokens", "token_count"), [("ab", 2), ("abx", 2), ("abx", 3)])
+@parametrize_trigger("own_tokens", "ab", "abx", "lost tokens cannot follow the store's own")
+def test_worker_that_enrolled_again_stays_if_a_token_is_created_first(own_tokens):
+    policy = create_policy(own_tokens)
+    revoke_in_policy(policy, Revocations((), (("desk", "b"),), (), tuple("abc")))
+    assert "c" in list_valid_tokens(policy, "desk")
+
+
+@parametrize_trigger("worker_token", "a", "b", "the order of tokens cannot order two restores")
+def test_revocation_in_an_older_backup_outlasts_the_restore_of_a_newer_one(worker_token):
+    """The older backup, in which the worker was revoked, lacks the token b."""
+    policy = create_policy("ab")
+    revoke_in_policy(policy, Revocations((), (("desk", "a"),), (), ("a",)))
+    assert worker_token not in list_valid_tokens(policy, "desk")
+
+
+def test_token_of_the_restored_store_stays_valid_for_a_name_that_the_backup_has_revoked():
+    policy = create_policy("abx", c3=2)
+    revoke_in_policy(policy, Revocations((), (("c3", "b"), ("desk", "b")), (), tuple("abc")))
+    assert list_valid_tokens(policy, "c3") == "x"
+
+
+@pytest.mark.parametrize(("own_tokens", "token_count"), [("ab", 2), ("abx", 3)])
 def test_lost_token_undoes_no_revocation_from_after_the_restore(own_tokens, token_count):
     policy = create_policy(own_tokens, stolen=token_count)
     revoke_in_policy(policy, Revocations((), (("desk", "b"),), (), tuple("abc")))

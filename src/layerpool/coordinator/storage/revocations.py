@@ -98,25 +98,22 @@ def revoke_in_policy(policy: PoolPolicy, witnessed: Revocations) -> None:
         return
     pairs = zip(policy.tokens, witnessed.all_token_ids, strict=False)
     common_count = len([*takewhile(lambda pair: pair[0].token_id == pair[1], pairs)])
-    # A revocation after a lost token would otherwise also cover the policy's own later tokens.
-    common_ids = witnessed.all_token_ids[:common_count]
-    if common_count == len(policy.tokens) or all(token_id in common_ids for _, token_id in nodes):
-        lost_ids = [key for key in witnessed.all_token_ids if not policy.find_token(key)]
-        _append_lost_tokens(policy, lost_ids, common_count)
+    if common_count == len(policy.tokens):
+        _append_lost_tokens(policy, witnessed.all_token_ids[common_count:])
     token_counts = {token.token_id: index + 1 for index, token in enumerate(policy.tokens)}
     for name, token_id in nodes:
         token_count = token_counts.get(token_id, common_count)
         policy.revoked_nodes[name] = max(policy.revoked_nodes.get(name, 0), token_count)
 
 
-def _append_lost_tokens(policy: PoolPolicy, token_ids: list[str], common_count: int) -> None:
+def _append_lost_tokens(policy: PoolPolicy, token_ids: tuple[str, ...]) -> None:
     """Keep the certificates of nodes that enrolled again after their revocation valid.
 
-    A revocation of this policy after the first `common_count` tokens may follow the lost ones.
+    A revocation of this policy that follows all of its tokens may follow the lost ones too.
     """
     for name, token_count in policy.revoked_nodes.items():
-        if token_ids and token_count >= common_count:
-            policy.revoked_nodes[name] = len(policy.tokens) + len(token_ids)
+        if token_count == len(policy.tokens):
+            policy.revoked_nodes[name] += len(token_ids)
     for token_id in token_ids:
         record = create_token_record("worker", LOST_TOKEN_LABEL)
         policy.tokens.append(msgspec.structs.replace(record, token_id=token_id, is_revoked=True))
