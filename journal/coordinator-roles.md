@@ -20,9 +20,9 @@ The first three were rejected by a counterexample, before any code.
 
 1. A coordinator's *gateways* are the coordinators that can connect to it, and itself.
 2. Of those that reach at least half as many workers as any other, the one with the most gateways defines the *group*. A tie goes to the one with more roles, so a cut pair moves as little as possible.
-   One under which a pipeline has lacked memory, while another reaches more of its workers, defines the group only if all are like that.
+   One under which a pipeline has lacked memory, and which rule 4 would replace, defines the group only if all are like that.
 3. Every role needs a member of the group that the whole group reaches. The ledger needs nothing more.
-4. A leader needs half as many of its pipeline's workers as any other candidate. It needs as many as the best if its pipeline has lacked memory under it.
+4. A leader needs half as many of its pipeline's workers as any other candidate. If its pipeline has lacked memory under it, it yields to one that reaches more of them, or that reaches others and has not failed.
 5. The layout's manager needs as many workers as any other, because it would remove those that only it misses.
 6. Background requests go to gateways with a lease that reach the leaders.
 

@@ -15,7 +15,6 @@ Other testers (models) found these by reading the changes since 0.5.0.
 
 | Lead | Where |
 | --- | --- |
-| A leader that misses one needed worker keeps its pipeline if each other coordinator misses an unneeded one. | `_can_lead` in coordinator/leadership/roles.py |
 | After the rotation of a join token, the restore of an earlier backup leaves `access.json` without a valid token. | coordinator/storage/revocations.py |
 | Tokens that one restore has lost stay revoked in the restore of a newer backup. | `_append_lost_tokens` |
 | `_adopted_revocations` never shrinks. | coordinator/storage/store_guard.py |

@@ -81,6 +81,22 @@ def test_cut_pair_leaves_no_pipeline_with_a_coordinator_that_cannot_run_it():
     assert (candidates[0], candidates["ledger"]) == (["a"], ["a", "c"])
 
 
+@pytest.mark.parametrize("cuts", [(), [("a", "b"), ("b", "a")]])
+def test_pipeline_leaves_for_a_coordinator_that_misses_another_worker(cuts):
+    workers = {"a": ALL_WORKERS - {"w1"}, "b": ALL_WORKERS - {"w1"}, "c": ALL_WORKERS - {"w0"}}
+    candidates = roles.list_candidates(create_state("abc", cuts, workers, {"c": [0]}))
+    assert "a" in candidates[0] and "c" not in candidates[0]
+
+
+def test_each_pipeline_has_a_candidate_whichever_workers_are_missed():
+    missed_sets = list_subsets(WORKERS[0])
+    for *missed, names in itertools.product(*[missed_sets] * 3, list_subsets("abc")):
+        workers = {name: ALL_WORKERS - item for name, item in zip("abc", missed, strict=True)}
+        for cuts in (), [("a", "b"), ("b", "a")]:
+            state = create_state("abc", cuts, workers, {name: [0] for name in names})
+            assert all(roles.list_candidates(state).values())
+
+
 def test_resignation_is_delayed_and_then_final(monkeypatch):
     tracker, claim = roles.RoleTracker(), (format_claim("a", 1), 7)
     healthy, isolated = create_state("abc"), create_state("abc", [("b", "a"), ("c", "a")])

@@ -39,22 +39,13 @@ def list_candidates(state: ControlState) -> dict[Role, list[str]]:
     if not reachabilities:
         return {}
     worker_counts = {name: len(item.workers) for name, item in reachabilities.items()}
-    member_counts = {
-        pipeline_id: {
-            name: len(item.workers & {*members.nodes}) for name, item in reachabilities.items()
-        }
-        for pipeline_id, members in state.layout.pipelines.items()
-    }
     leader_names = _select_half(worker_counts)
-    # No gateway gains from a group whose only leader has lacked the workers that another reaches.
-    capable_names = [
-        name
-        for name in leader_names
-        if all(
-            _can_lead(reachabilities[name], key, counts[name], counts)
-            for key, counts in member_counts.items()
-        )
+    # No gateway gains from a group whose only leader cannot run a pipeline that another may.
+    capable_sets = [
+        _select_capable(reachabilities, leader_names, pipeline_id, members.nodes)
+        for pipeline_id, members in state.layout.pipelines.items()
     ]
+    capable_names = [name for name in leader_names if all(name in item for item in capable_sets)]
     connected_names = _select_connected(state, reachabilities, capable_names or leader_names)
     names = [name for name in leader_names if name in connected_names]
     max_worker_count = max(worker_counts[name] for name in names)
@@ -63,22 +54,38 @@ def list_candidates(state: ControlState) -> dict[Role, list[str]]:
         # Any other would remove a worker from the layout that only it does not reach.
         "layout": [name for name in names if worker_counts[name] == max_worker_count],
     }
-    for pipeline_id, all_counts in member_counts.items():
-        counts = {name: all_counts[name] for name in names}
-        candidates[pipeline_id] = [
-            name
-            for name in _select_half(counts)
-            if _can_lead(reachabilities[name], pipeline_id, counts[name], counts)
-        ]
+    for pipeline_id, members in state.layout.pipelines.items():
+        counts = {name: len(reachabilities[name].workers & {*members.nodes}) for name in names}
+        candidates[pipeline_id] = _select_capable(
+            reachabilities, _select_half(counts), pipeline_id, members.nodes
+        )
     return candidates
 
 
-def _can_lead(
-    reachability: Reachability, pipeline_id: int, member_count: int, member_counts: dict[str, int]
-) -> bool:
-    """Return False if the pipeline has lacked memory there, and another reaches more members."""
-    is_incomplete = pipeline_id in reachability.incomplete_pipeline_ids
-    return not is_incomplete or member_count == max(member_counts.values())
+def _select_capable(
+    reachabilities: dict[str, Reachability],
+    names: list[str],
+    pipeline_id: int,
+    members: tuple[str, ...],
+) -> list[str]:
+    """Omit each of `names` under which the pipeline has lacked memory, if another may do better.
+
+    That one reaches more members, or it reaches other members and has not lacked memory.
+    """
+    reached = {name: reachabilities[name].workers & {*members} for name in names}
+    incomplete_names = {
+        name for name in names if pipeline_id in reachabilities[name].incomplete_pipeline_ids
+    }
+
+    def is_better(other: str, name: str) -> bool:
+        is_untried = other not in incomplete_names and not reached[other] <= reached[name]
+        return is_untried or len(reached[other]) > len(reached[name])
+
+    return [
+        name
+        for name in names
+        if name not in incomplete_names or not any(is_better(other, name) for other in names)
+    ]
 
 
 def _select_half(worker_counts: dict[str, int]) -> list[str]:
